@@ -108,14 +108,17 @@ impl World {
         let is_lasting = std::mem::replace(&mut self.operator.advice, advice) == advice;
         let (Some(advice), Some(status), true) = (advice, status, is_lasting) else { return };
         let source = if let Advice::Adopt(source) = advice { source } else { FIRST };
+        let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
         let (branch, may_have_lost, has_seemed_restored) = {
             let server = self.around.sources[source].lock();
             let past = &server.past;
-            let may_have_lost =
-                past.forgot_at.is_some() || past.has_lacked_readers_slot || past.has_copied_old_primary;
-            (server.branch(), may_have_lost, past.has_seemed_restored)
+            let may_have_lost = past.forgot_at.is_some()
+                || past.has_lacked_readers_slot
+                || past.has_copied_old_primary
+                || past.has_promoted_new_standby;
+            let is_open = has_lost_disks || !past.is_settled();
+            (server.branch(), may_have_lost && is_open, past.has_seemed_restored && is_open)
         };
-        let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
         let (what, has_cause) = match advice {
             Advice::Adopt(_) => ("`adopt` when asked", may_have_lost || has_seemed_restored),
             Advice::DeployAgain => ("`deploy` when asked", has_lost_disks || has_seemed_restored),

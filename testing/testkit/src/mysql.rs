@@ -181,6 +181,14 @@ impl MySql {
         client
     }
 
+    /// What `mysqldump` makes of these tables, or of all if there are none, to be loaded into this server.
+    pub fn dump(&self, tables: &[&str]) -> Result<String> {
+        let mut dump = Command::new(self.bin.join("mysqldump"));
+        dump.args(["--no-defaults", "--user=root", "--socket=socket", "--single-transaction"]);
+        dump.args(["--set-gtid-purged=OFF", "app"]).args(tables);
+        run(dump.current_dir(self.dir.path()).env_remove("MYSQL_PWD"))
+    }
+
     /// Gives `sync` the table in which a cluster keeps its control record.
     pub fn add_record_table(&self) -> Result<()> {
         self.sql(

@@ -2,25 +2,58 @@
 
 use bucketsync_testkit::wait_for;
 
-use crate::support::{Device, RULES, await_problem, builder, mysql};
+use crate::recovery::{adopt, following};
+use crate::support::{RULES, await_problem, mysql};
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MySQL"]
 async fn a_record_that_a_dump_has_rolled_back_is_written_again_on_mysql() {
     let mysql = mysql();
     mysql.add_record_table().unwrap();
-    let cluster = builder(&mysql, 1).start().await.unwrap();
-    Device::new().sync(&cluster, &mysql).await;
+    let (cluster, mut device) = following(&mysql, 1).await;
     mysql.sql("CREATE TABLE dumped LIKE _bucketsync; INSERT INTO dumped TABLE _bucketsync").unwrap();
+    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    device.sync(&cluster, &mysql).await;
     let node = cluster.node(0);
     node.deploy(&format!("{RULES}\n# edited\n")).await.unwrap();
     node.admin(&["devices", "revoke", "--user", "the-thief"]).await.unwrap();
 
     mysql.sql("REPLACE INTO _bucketsync TABLE dumped").unwrap();
+    adopt(&cluster, &mut device).await;
     let sql = "SELECT COUNT(*) FROM _bucketsync WHERE fields LIKE '%the-thief%'";
     wait_for("the revocation's return", async || mysql.sql(sql).ok().filter(|it| it == "1")).await.unwrap();
     node.wipe().unwrap();
     node.start().unwrap();
     await_problem(&cluster, "these nodes have lost it").await;
     assert!(!node.is_ready().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
+    const NEW_DATABASE: &str = "DROP DATABASE app; CREATE DATABASE app; USE app;";
+    let mysql = mysql();
+    mysql.add_record_table().unwrap();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    for (first, tables, is_running) in
+        [("", &[][..], true), ("", &[], false), ("", &["jobs"], true), (NEW_DATABASE, &[], true)]
+    {
+        let dump = mysql.dump(tables).unwrap();
+        mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+        device.sync(&cluster, &mysql).await;
+        if !is_running {
+            cluster.node(0).stop().await.unwrap();
+        }
+        mysql.sql(&format!("{first}{dump}")).unwrap();
+        if !is_running {
+            cluster.node(0).start().unwrap();
+        }
+        adopt(&cluster, &mut device).await;
+        assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    }
+    // A migration of Rails has one of a dump's modes.
+    let remake =
+        "DROP TABLE jobs; CREATE TABLE jobs (id int PRIMARY KEY, crew int); INSERT INTO jobs VALUES (7, 1)";
+    mysql.sql(&format!("SET sql_mode = CONCAT(@@sql_mode, ',NO_AUTO_VALUE_ON_ZERO'); {remake}")).unwrap();
+    device.sync(&cluster, &mysql).await;
 }

@@ -4,7 +4,7 @@ use bucketsync_testkit::{Cluster, MySql};
 
 use crate::support::{Device, await_problem, builder, mysql};
 
-async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
+pub async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
     let (cluster, mut device) = (builder(mysql, voters).start().await.unwrap(), Device::new());
     device.sync(&cluster, mysql).await;
     (cluster, device)
@@ -12,7 +12,7 @@ async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
 
 const LACKS_COMMITS: &str = "lacks commits that have been read";
 
-async fn adopt(cluster: &Cluster, device: &mut Device) {
+pub async fn adopt(cluster: &Cluster, device: &mut Device) {
     await_problem(cluster, LACKS_COMMITS).await;
     device.assert_keeps_its_rows(cluster).await;
     cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
@@ -420,5 +420,36 @@ async fn known_issue_a_copy_that_lacks_nothing_is_followed_on_mysql() {
     tokio::select! {
         _ = device.sync(&cluster, &copy) => panic!("known issue: the tablet has the copy's write"),
         () = await_problem(&cluster, "bucketsync adopt --yes") => {}
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_clone_without_binlogs_hides_no_restore_on_mysql() {
+    for is_running in [false, true] {
+        let mut primary = mysql();
+        primary.add_record_table().unwrap();
+        let (cluster, mut device) = following(&primary, 1).await;
+        let mut restored = primary.snapshot().unwrap();
+        primary.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+        device.sync(&cluster, &primary).await;
+        if !is_running {
+            cluster.node(0).stop().await.unwrap();
+        }
+        restored.take_address_of(primary).unwrap();
+        if is_running {
+            await_problem(&cluster, LACKS_COMMITS).await;
+        }
+        restored.sql(&"UPDATE crews SET name = LEFT(UUID(), 20);".repeat(100)).unwrap();
+        let mut clone = restored.replica().unwrap();
+        clone.promote().unwrap();
+        clone.lose_log().unwrap();
+        clone.take_address_of(restored).unwrap();
+        if !is_running {
+            cluster.node(0).start().unwrap();
+        }
+        await_problem(&cluster, "nothing shows whether").await;
+        adopt(&cluster, &mut device).await;
+        device.sync(&cluster, &clone).await;
     }
 }

@@ -28,6 +28,7 @@ mod new_grants;
 mod no_majority;
 mod nulls;
 mod old_disks;
+mod old_disks_of_shards;
 mod open_files;
 mod open_sources;
 mod outages;

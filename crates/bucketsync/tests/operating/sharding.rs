@@ -62,7 +62,7 @@ pub async fn start(voters: usize, rules: &str, first: &Postgres, connections: Ve
 }
 
 /// With the directory and the shards `s1` and `s2`, in that order.
-async fn fleet(voters: usize) -> (Cluster, [Postgres; 3]) {
+pub async fn fleet(voters: usize) -> (Cluster, [Postgres; 3]) {
     let all = [directory(), shard(1), shard(3)];
     let connections = ["directory", "s1", "s2"].iter().zip(&all).map(|(id, it)| connection(id, it, None));
     (start(voters, RULES, &all[0], connections.collect()).await, all)

@@ -52,6 +52,11 @@ impl<N: Name> Owner<N> {
         self.voters.iter().filter(|name| !self.may_be_copy && !name.is_anonymous())
     }
 
+    /// Whether a founding wrote it, and no leader since. A leader that writes a lost record again gives it marks.
+    pub fn is_as_founded(&self) -> bool {
+        self.history == self.incarnation && self.marks.is_none()
+    }
+
     /// For a cold start with `membership` from the log of `coordinator`.
     pub(crate) fn permits(&self, coordinator: &Report<N>, membership: &Membership<N>) -> Permission {
         let Report { lineage, last, .. } = coordinator;

@@ -27,6 +27,11 @@ impl Visibility {
         (xid.wrapping_sub(self.first_unfinished) as i32) < 0 && self.running.binary_search(&xid).is_err()
     }
 
+    /// Whether every transaction below this id had ended.
+    pub fn has_ended_before(&self, xid: u32) -> bool {
+        self.running.iter().chain([&self.first_unfinished]).all(|open| open.wrapping_sub(xid) as i32 >= 0)
+    }
+
     /// Whether it sees every transaction that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         let lead = (other.first_unfinished.wrapping_sub(self.first_unfinished) as i32).max(0) as u32;

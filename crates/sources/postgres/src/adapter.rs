@@ -228,7 +228,8 @@ impl source::Connection for Connection {
         // They share a round trip, and are sent in this order.
         let (version, ()) = futures::future::try_join(probe.version(scope, &mut catalog), kept).await?;
         standbys.asynchronous.expect(self.roster.found());
-        let replicated = standbys.note_probe(&probe.standby_names, probe.wal_end, &probe.standbys);
+        let replicated =
+            standbys.note_probe(&probe.standby_names, probe.wal_end, &version.visibility, &probe.standbys);
         self.roster.keep(&self.sql, &self.database.slot_prefix, standbys.asynchronous.awaited()).await;
         Ok(CatalogVersion { replicated, ..version })
     }

@@ -10,7 +10,7 @@ use crate::postgres::{Image, Links, Recovery};
 use crate::topology::FIRST;
 use crate::world::World;
 
-/// Each is given a source. These lose no commit, so none may call for `adopt`.
+/// Each is given a source. These lose no commit, so none may call for `adopt` unless it leaves no proof of that.
 const KINDS: [(&str, Strike); 10] = [
     ("source: connections broken", |faults, world, source| {
         world.around.sources[source].lock().connections.retain(|_| faults.rng.random())
@@ -210,6 +210,9 @@ impl Faults {
         let mut server = world.around.sources[source].lock();
         let before = server.commits.len();
         server.restore(image, recovery);
+        if matches!(recovery, Recovery::Promotion { .. }) && self.rng.random_bool(0.25) {
+            server.make_standby_new();
+        }
         let after = server.commits.len();
         tracing::warn!(source, ?recovery, before, after, "another server has the source's address");
         drop(server);

@@ -41,9 +41,10 @@ impl Source for FakeSource {
     async fn connect(&self, dataset: u64) -> Result<Arc<dyn Connection>> {
         {
             // Restored disks can bring back a dataset whose slot a successor has dropped.
-            let FakeServer { past, slots, .. } = &mut *self.postgres.lock();
-            past.has_lacked_readers_slot |=
-                past.has_restarted && past.dropped_slots.contains(&dataset) && !slots.contains_key(&dataset);
+            let FakeServer { past, slots, now, .. } = &mut *self.postgres.lock();
+            if past.has_restarted && past.dropped_slots.contains(&dataset) && !slots.contains_key(&dataset) {
+                (past.has_lacked_readers_slot, past.signed_at) = (true, *now);
+            }
         }
         Ok(Arc::new(Wire::open(self, dataset).await?))
     }

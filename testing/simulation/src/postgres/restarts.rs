@@ -13,6 +13,9 @@ use super::dead_entries::DeadEntries;
 use super::server::FakeServer;
 use crate::world::date;
 
+/// In milliseconds: a leader notices within this time that its record has gone back, even over a slow link.
+const NOTICE: u64 = 3000;
+
 /// Since 1970, at this millisecond of the run.
 pub(super) fn micros(now: u64) -> u64 {
     date(now).as_micros() as u64
@@ -77,9 +80,7 @@ pub struct Past {
     pub has_copied_old_primary: bool,
     /// When it last lost a commit or a write of the record.
     pub forgot_at: Option<u64>,
-    /// Whether it has lost any but the writes to an old primary's record. It may then have forgotten any op id.
-    has_gone_back: bool,
-    /// The op ids that were reserved only on an old primary.
+    /// The op ids whose reservations it has lost, or that were reserved only on an old primary.
     stray_ids: Vec<Range<OpId>>,
     /// When it last lost something with no sign that tells it from a reboot or a failover.
     pub forgot_unseen_at: Option<u64>,
@@ -93,6 +94,12 @@ pub struct Past {
     pub has_lacked_readers_slot: bool,
     /// The datasets whose slots a successor has dropped.
     pub(super) dropped_slots: BTreeSet<u64>,
+    /// A standby that had just been restarted has been promoted. That of a restored backup looks the same.
+    pub has_promoted_new_standby: bool,
+    /// When it last lost something, or gave any of these signs that it may have.
+    pub(super) signed_at: u64,
+    /// When a leader last acknowledged a new position.
+    pub(super) followed_at: u64,
     /// A promotion is no restart. Nodes that have been away cannot tell whether one came before such a drop.
     pub(super) has_restarted: bool,
 }
@@ -100,11 +107,20 @@ pub struct Past {
 impl Past {
     /// Whether the record may not show that this id has been reserved.
     pub fn may_lack_id(&self, id: OpId) -> bool {
-        self.has_gone_back || self.stray_ids.iter().any(|it| it.contains(&id))
+        self.stray_ids.iter().any(|it| it.contains(&id))
     }
 
     pub fn may_lack_ids_above(&self, id: OpId) -> bool {
-        self.has_gone_back || self.stray_ids.iter().any(|it| id < it.end)
+        self.stray_ids.iter().any(|it| id < it.end)
+    }
+
+    /// Whether a leader has read on since the last sign, and had the time to notice it. Only old disks can then meet it again.
+    pub fn is_settled(&self) -> bool {
+        self.followed_at > self.signed_at + NOTICE
+    }
+
+    fn note_lost_ids(&mut self, now: &Record, before: &Record) {
+        self.stray_ids.extend(Some(id_ceiling(now)..id_ceiling(before)).filter(|it| !it.is_empty()));
     }
 
     pub(super) fn count_commit(&mut self) -> u64 {
@@ -139,7 +155,9 @@ impl FakeServer {
                 *position = self.saved_slots.get(dataset).copied().unwrap_or(*position);
             }
         }
-        self.past.has_seemed_restored |= self.slots.is_empty();
+        if self.slots.is_empty() {
+            (self.past.has_seemed_restored, self.past.signed_at) = (true, self.now);
+        }
         self.past.has_restarted = true;
         self.past.hidden = self.past.hidden.max(self.past.rewritten);
         let record = std::mem::take(&mut self.record);
@@ -166,8 +184,9 @@ impl FakeServer {
             self.past.standbys_since = if is_promotion { standbys_since } else { self.now };
         }
         if loses_commits {
-            (self.past.forgot_at, self.past.has_gone_back) = (Some(self.now), true);
+            (self.past.forgot_at, self.past.signed_at) = (Some(self.now), self.now);
         }
+        self.past.note_lost_ids(&record, &self.record);
         (self.dead_entries, self.record, self.timelines, self.last_xid) =
             (dead_entries, record, timelines, last_xid);
         if is_promotion || recovery == Recovery::PointInTime {
@@ -198,6 +217,14 @@ impl FakeServer {
         }
     }
 
+    /// The standby that has just been promoted had been restarted just before.
+    pub fn make_standby_new(&mut self) {
+        self.started_us = (self.started_us + 1).max(micros(self.now));
+        (self.past.has_promoted_new_standby, self.past.signed_at) = (true, self.now);
+        let record = std::mem::take(&mut self.record);
+        self.set_record(record);
+    }
+
     /// A standby that lacks nothing is promoted, and this server runs on until then.
     pub fn fail_over_unfenced(&mut self, has_slots: bool, until: u64) {
         self.old_primary = None;
@@ -225,9 +252,12 @@ impl FakeServer {
         let (revision, snapshots, ceiling) =
             (old.record.revision, old.past.snapshots, id_ceiling(&old.record));
         let reply = request(old);
-        self.past.has_copied_old_primary |= old.past.snapshots > snapshots;
+        if old.past.snapshots > snapshots {
+            (self.past.has_copied_old_primary, self.past.signed_at) = (true, self.now);
+        }
         if old.record.revision != revision {
             (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
+            self.past.signed_at = self.now;
             self.past.stray_ids.extend(Some(ceiling..id_ceiling(&old.record)).filter(|it| !it.is_empty()));
         }
         reply
@@ -236,13 +266,16 @@ impl FakeServer {
     pub fn lose_slots(&mut self) {
         self.slots.clear();
         // Nodes that have been away cannot tell that the restart came first.
-        self.past.has_seemed_restored |= self.started_us != micros(1);
+        if self.started_us != micros(1) {
+            (self.past.has_seemed_restored, self.past.signed_at) = (true, self.now);
+        }
     }
 
     /// As `vacuumlo` or the load of a dump would.
     pub fn roll_back_record(&mut self, record: Record) {
+        self.past.note_lost_ids(&record, &self.record);
         self.set_record(record);
-        self.past.has_gone_back = true;
+        self.past.signed_at = self.now;
         (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
     }
 

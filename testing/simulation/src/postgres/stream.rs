@@ -147,7 +147,10 @@ impl FakeStream {
         if self.acknowledger.acknowledged() > end_of(self.next.max(1) - 1) {
             server.breach.get_or_insert("a position was acknowledged that this stream had not delivered");
         }
-        server.slots.entry(dataset).and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
+        if self.acknowledger.acknowledged() > server.slots[&dataset] {
+            server.slots.insert(dataset, self.acknowledger.acknowledged());
+            server.past.followed_at = server.now;
+        }
         let is_stalling = server.now < server.stalls_until;
         if is_stalling && self.within > 3 {
             server.stalled_at = Some(server.now);

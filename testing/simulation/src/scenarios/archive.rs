@@ -134,12 +134,15 @@ fn a_record_that_has_only_an_owner_founds_nothing_while_the_archive_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "a new cluster was founded in the place of the archive's")]
-fn known_issue_a_record_that_has_only_an_owner_meets_an_unmounted_archive() {
+fn a_record_that_has_only_an_owner_founds_nothing_beside_an_unmounted_archive() {
     let mut world = archived(1, 0).next().unwrap();
     lose_all_but_the_owner(&mut world);
     world.around.archive.trouble.lock().is_unmounted = true;
-    run_for(&mut world, 3000);
+    time_until(&mut world, |world| says(world, 0, "it is empty"));
+    *world.around.archive.trouble.lock() = Trouble::default();
+    world.await_recovery();
+    assert_eq!(world.around.judge.lock().breach, None);
+    assert!(world.is_serving() && world.audit.has_cluster_of(world.record().as_ref()));
 }
 
 #[test]

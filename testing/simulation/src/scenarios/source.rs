@@ -201,13 +201,12 @@ fn a_failover_hides_no_restore_from_nodes_that_were_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: commits were taken back unasked")]
-fn known_issue_a_second_recovery_hides_a_restore_from_nodes_that_were_away() {
+fn a_second_recovery_hides_no_restore_from_nodes_that_were_away() {
     let adoptions = adoptions_after_a_restore_and(|world| {
         let image = world.around.sources[FIRST].lock().image();
         restore_source(world, image, Recovery::BaseBackup);
     });
-    assert_eq!(adoptions, 1, "known issue: commits were taken back unasked");
+    assert_eq!(adoptions, 1);
 }
 
 /// The restored server writes past what tablets have, and no node runs until after the second event.

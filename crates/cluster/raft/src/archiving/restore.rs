@@ -85,7 +85,7 @@ impl Restorer {
             let head = self.abandoned_head(own, is_alone).await.map_err(|error| self.note_failure(error))?;
             return Ok(head.map_or(Advice::Start, |head| Advice::Restore(head.into())));
         }
-        match self.head_for(own, is_current).await.map_err(|error| self.note_failure(error))? {
+        match self.head_for(own, record, is_current).await.map_err(|error| self.note_failure(error))? {
             Some(head) => self.compare(head, own, record).await,
             None => {
                 *self.failure.lock() = None;
@@ -95,7 +95,12 @@ impl Restorer {
     }
 
     /// `None` if the node may start as if there were no archive.
-    async fn head_for(&self, own: &Report, is_current: bool) -> Result<Option<Header>> {
+    async fn head_for(
+        &self,
+        own: &Report,
+        record: Option<&Owner>,
+        is_current: bool,
+    ) -> Result<Option<Header>> {
         let archive = &self.archiving.archive;
         let (has_log, seen) = (own.can_lead(), self.seen.end(own.lineage.history()));
         if self.failure.lock().is_none() {
@@ -121,9 +126,10 @@ impl Restorer {
             }
             head => head,
         };
+        let is_unbegun = own.is_blank() && record.is_none_or(Owner::is_as_founded);
         match head {
-            // The founding of the record's cluster was cut short. A record that was lost can look the same, so the archive must answer.
-            Err(_) if has_answered && own.is_blank() && self.witness.has_been_read().await == Ok(false) => {
+            // The founding of the record's cluster was cut short, so its archive has nothing.
+            Err(_) if has_answered && is_unbegun && self.witness.has_been_read().await == Ok(false) => {
                 Ok(None)
             }
             head => head,

@@ -3,7 +3,7 @@
 use bucketsync_source_api::{ControlRecord, ControlStore, ReaderLock};
 
 use super::approach::{Approach, Resumed, Resumption, Start};
-use super::{Driver, Following, Source, record};
+use super::{Driver, FIRST_RETRY, Following, Source, record};
 use crate::api::sources::SourceId;
 use crate::identity::{Database, LastSlot, Origin, Reservations, SourceFacts, expected_slot};
 use crate::recorder::OWNER_FIELD;
@@ -198,6 +198,10 @@ impl Driver {
         let is_ours = found.is_none_or(|it| it.dataset == marks.dataset)
             || self.decide(|it| it.is_copy_of_first(found));
         self.lock(control, is_owner && is_ours).await??;
+        while !self.decide(|it| it.enlist()) {
+            self.decide(|it| it.is_ready())?;
+            self.serve_during(tokio::time::sleep(FIRST_RETRY)).await;
+        }
         let (marks, _) = self.reserve(control, None, found, marks).await?;
         self.decide(|it| it.join(marks));
         let schema = record::schema(record)?;

@@ -198,7 +198,7 @@ pub async fn raise_chosen_ceiling(
     Ok(ChosenCeiling { number, ..chosen_ceiling(&replaced)? })
 }
 
-/// Leaves the record with no owner, unless another dataset than this one has taken the source over.
+/// Leaves the record with no owner and no roster, unless another dataset than this one has taken the source over.
 pub async fn release(control: &dyn ControlStore, dataset: Option<u64>) -> Result {
     while control.keeps_record() {
         let record = read(control).await?;
@@ -208,6 +208,10 @@ pub async fn release(control: &dyn ControlStore, dataset: Option<u64>) -> Result
         let (field, value) = match found.with_ids_renewed() {
             _ if dataset.is_some_and(|dataset| dataset != found.dataset) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),
+            None if !found.roster.is_empty() => {
+                let emptied = Reservations { roster: Default::default(), ..found };
+                (RESERVATIONS_FIELD, serde_json::json!(emptied.to_record()))
+            }
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
             None if last_slot(&record)? != Some(LastSlot::TornDown) => {
                 (SLOT_FIELD, serde_json::json!(LastSlot::TornDown))

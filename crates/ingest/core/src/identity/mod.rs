@@ -11,6 +11,7 @@
 //! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
 //! | Which buckets did those change? | `replay` | All of them |
 //! | Has a later config been deployed? | `reservations` | Serve nobody until one is deployed again |
+//! | Has a source been added or removed? | `roster` | Serve nobody until it is listed or removed |
 //!
 //! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the
 //! source is decided before ingest starts, in the `owner` field of the same record.
@@ -22,6 +23,7 @@ mod loss;
 mod published;
 mod replay;
 mod reservations;
+mod roster;
 mod source;
 
 use bucketsync_source_api::ObjectId;
@@ -34,6 +36,7 @@ pub use self::loss::Loss;
 pub use self::published::{LastChange, PlacedWrite, SourcePoint};
 pub use self::replay::{LostStretches, RollingSum, SumMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
+pub use self::roster::Roster;
 pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
 use crate::config::meaning::ConfigId;
 

@@ -59,7 +59,7 @@ pub struct LastChange {
     unpublished: Option<SourcePoint>,
     /// The serial of the first reservations that were written after both of those. A server that has that write has them too.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub sealed_by: Option<u64>,
+    pub followed_by: Option<u64>,
     /// The last write of the reservations that the stream has passed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub placed_write: Option<PlacedWrite>,
@@ -85,7 +85,7 @@ impl LastChange {
             point.timeline.is_some() && point.timeline == last.timeline && point.position < last.position
         };
         if !last.is_some_and(is_earlier) {
-            (self.unpublished, self.sealed_by) = (Some(point), None);
+            (self.unpublished, self.followed_by) = (Some(point), None);
         }
     }
 
@@ -99,9 +99,9 @@ impl LastChange {
     }
 
     /// Where the last change is, unless a write of the reservations has followed it.
-    pub fn unsealed(&self) -> Option<Position> {
+    pub fn unfollowed(&self) -> Option<Position> {
         let last = self.unpublished.as_ref().or(self.published.as_ref());
-        last.filter(|_| self.sealed_by.is_none()).map(|it| it.position)
+        last.filter(|_| self.followed_by.is_none()).map(|it| it.position)
     }
 
     /// Returns whether that dump can take anything from tablets. If so, no server is read until an operator adopts one.

@@ -10,6 +10,7 @@ use bucketsync_model::{Catalog, Era, OpId};
 use serde::{Deserialize, Serialize};
 
 use super::limits::afford;
+use super::roster::Roster;
 use super::source::Origin;
 use crate::config::deployed::Configs;
 use crate::config::files::spellings;
@@ -52,6 +53,9 @@ pub struct Reservations {
     pub config: ConfigMark,
     /// The hashes of the latest texts that were deployed, or that a deploy has overtaken.
     pub files: Vec<u64>,
+    /// Only the first source's has any.
+    #[serde(default, skip_serializing_if = "Roster::is_empty")]
+    pub roster: Roster,
 }
 
 /// The latest deploy. Later ones compare as greater.
@@ -135,6 +139,8 @@ pub struct Successor<'a> {
     pub server_started_us: Option<u64>,
     pub logged: Option<&'a Reservations>,
     pub configs: &'a Configs,
+    /// The log's, with all that it has taken from the record.
+    pub roster: Roster,
     /// The config marks, as in [`Recorded`](super::Recorded).
     pub known_config: Option<ConfigMark>,
     pub required_config: Option<ConfigMark>,
@@ -221,6 +227,7 @@ impl Successor<'_> {
                 .max()
                 .unwrap_or_default(),
             files: copies().max_by_key(|it| it.serial).map(|it| it.files.clone()).unwrap_or_default(),
+            roster: self.roster.clone(),
         };
         let is_log_sound = is_cold_start && !self.is_unproven && !self.may_lack_tags(found);
         let doubted_after = (reservations.doubts > self.logged.map_or(0, |logged| logged.doubts))

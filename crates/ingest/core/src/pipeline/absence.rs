@@ -42,7 +42,7 @@ impl Pipeline {
     /// Whether the log is known to have all that any earlier one had of this source.
     pub(super) fn has_caught_up(&self, id: SourceId) -> bool {
         let is_spared = self.writer.state().sources[id].is_away && self.is_nothing_lost();
-        is_spared || self.sources[id].markers.has_passed_one()
+        !self.writer.intakes[id].is_leaving && (is_spared || self.sources[id].markers.has_passed_one())
     }
 
     /// Whether the first source's stream has gone on from the log to the present, and no marker has shown a loss.

@@ -163,7 +163,17 @@ impl Connecting<'_> {
 
     /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
     pub fn plan_recovery(&mut self, facts: &SourceFacts, origin: Origin) -> Result<RecoveryPlan> {
-        self.pipeline.cluster.recorder.plan_recovery(&mut self.pipeline.writer, facts, origin)
+        let Pipeline { writer, cluster, .. } = &mut *self.pipeline;
+        let found = facts.reservations.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
+        writer.state_mut().take_up_roster(&found);
+        for id in writer.intakes.other_ids() {
+            if writer.state().sources[id].is_leaving
+                && !std::mem::replace(&mut writer.intakes[id].is_leaving, true)
+            {
+                cluster.deploys.give_up_standbys(writer);
+            }
+        }
+        cluster.recorder.plan_recovery(writer, facts, origin)
     }
 
     /// Moves past all that the log may have lost.
@@ -184,6 +194,19 @@ impl Connecting<'_> {
         found.is_some_and(|it| it.dataset == self.pipeline.writer.state().identity.dataset)
     }
 
+    /// Asks for a source other than the first to be put in the record's roster, unless it has been read. Returns whether it may be read.
+    pub fn enlist(&mut self) -> bool {
+        let Pipeline { writer, cluster, .. } = &mut *self.pipeline;
+        let (state, source) = (writer.state(), &writer.state().sources[self.id]);
+        let roster = &state.identity.recorded.logged_reservations().roster;
+        let is_listed = source.has_been_read() || roster.added.contains(&source.name);
+        if !is_listed && !source.is_enlisted {
+            writer.state_mut().sources[self.id].is_enlisted = true;
+            cluster.recorder.note_roster(writer);
+        }
+        is_listed
+    }
+
     /// The reservations that a source other than the first must have before [`Self::join`].
     pub fn plan_join(&mut self, facts: &SourceFacts, origin: Origin) -> Result<Reservations> {
         let incarnation = self.pipeline.cluster.recorder.incarnation();
@@ -201,6 +224,7 @@ impl Connecting<'_> {
             dataset: state.dataset(id),
             origin,
             server_started_us: facts.run.unwrap_or(0),
+            roster: Default::default(),
             ..state.identity.recorded.logged_reservations().clone()
         })
     }
@@ -227,7 +251,7 @@ impl Connecting<'_> {
     fn note_taken_up(&mut self, earlier: Option<Origin>, origin: Origin) {
         let Pipeline { writer, cluster, sources, .. } = &mut *self.pipeline;
         let writer = &mut writer.of(self.id);
-        sources[self.id].seals.begin_session(writer.recorded().logged_reservations());
+        sources[self.id].follow_ups.begin_session(writer.recorded().logged_reservations());
         if let Some(reason) = sources[self.id].vetting.note_taken_up(writer, earlier, origin) {
             abandon_slot(writer, cluster.deploys.rules_of(self.id), reason);
         }
@@ -261,9 +285,16 @@ impl Connecting<'_> {
         super::markers::note_kept(&mut self.writer(), content);
     }
 
-    /// Fails while the cluster's record names a deploy that the log has lost. Otherwise nothing is wrong with the source's identity.
+    /// Fails while the cluster's record names a deploy or a source that the log has lost. Otherwise nothing is wrong with the source's identity.
     pub fn ensure_config_is_current(&mut self) -> Result {
         if self.id == SourceId::FIRST {
+            if let Some(lost) = self.pipeline.writer.state().lost_sources.first() {
+                let problem = format!(
+                    "source `{lost}` has been added, and these nodes have lost it, as after a restore. Nobody is served until you \
+                     list it in service.yaml and restart the voters, or run `bucketsync sources remove {lost} --yes`"
+                );
+                return Err(await_operator(&mut self.writer(), problem));
+            }
             return ensure_config_is_current(&mut self.pipeline.writer);
         }
         self.writer().report(ProblemKind::SourceIdentity, None);

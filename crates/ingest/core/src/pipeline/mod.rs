@@ -38,6 +38,7 @@ mod catalog;
 mod connect;
 mod deferral;
 mod event;
+mod follow_ups;
 mod joint_verify;
 mod markers;
 mod meeting;
@@ -50,7 +51,6 @@ mod removal;
 mod report;
 mod requests;
 mod row;
-mod sealing;
 mod source;
 mod stream;
 mod time;
@@ -350,7 +350,7 @@ impl Pipeline {
         self.writer.close_entry_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
         for id in self.sources.ids() {
-            self.sources[id].tend_seals(&mut self.writer.of(id), &mut self.cluster.recorder);
+            self.sources[id].tend_follow_ups(&mut self.writer.of(id), &mut self.cluster.recorder);
             self.sources[id].send_marker(&self.writer.of(id), self.cluster.recorder.incarnation());
         }
         Ok(())
@@ -419,6 +419,7 @@ impl Pipeline {
     fn tend_eras(&mut self) -> Result<(), Failure> {
         if let SourcePipeline { session: Some(_), actions, .. } = self.sources.first_mut() {
             self.cluster.recorder.tend_eras(&mut self.writer).map_err(of_cluster)?;
+            self.cluster.recorder.record_roster(&mut self.writer);
             actions.extend(self.cluster.recorder.take_write().map(SourceAction::WriteReservations));
         }
         Ok(())

@@ -33,6 +33,14 @@ pub fn leaving() -> Stop {
 
 impl Pipeline {
     pub(super) fn remove_source(&mut self, name: &str, responder: Responder) {
+        if self.writer.state().lost_sources.contains(name) {
+            let state = self.writer.state_mut();
+            let dataset = state.first_dataset_of(name);
+            state.lost_sources.remove(name);
+            state.removed_sources.insert(name.into());
+            self.writer.when_committed(move |_| _ = responder.send(Ok(Reply::SourceRemoved { dataset })));
+            return;
+        }
         match self.find_source(name) {
             Ok(id) => self.removals.asked.push((id, self.writer.now.instant, responder)),
             Err(refusal) => _ = responder.send(Err(refusal)),
@@ -48,6 +56,7 @@ impl Pipeline {
                     self.cluster.deploys.give_up_standbys(&mut self.writer);
                     self.writer.state_mut().sources[id].is_leaving = true;
                     self.writer.intakes[id].is_leaving = true;
+                    self.cluster.recorder.note_roster(&mut self.writer);
                     self.removals.responders.push((id, responder));
                 }
                 Ok(false) => self.removals.asked.push((id, asked, responder)),
@@ -121,7 +130,9 @@ impl Pipeline {
             return Err(leaving());
         }
         let (writer, rules) = (&mut self.writer.of(id), self.cluster.deploys.rules_of(id));
-        if !self.is_owner || self.removals.last_entry.is_some() || !writer.has_room() {
+        let recorded = writer.state().identity.recorded.reservations.as_ref();
+        let is_recorded = recorded.is_some_and(|it| it.roster.removed.contains(&writer.source().name));
+        if !self.is_owner || !is_recorded || self.removals.last_entry.is_some() || !writer.has_room() {
             return Ok(());
         }
         writer.progress_mut().transaction = None;

@@ -57,6 +57,9 @@ impl Pipeline {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
             }
+            (Request::RemoveSource { id }, _) if writer.state().lost_sources.contains(&id) => {
+                self.remove_source(&id, responder)
+            }
             (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(writer.naming(outage)))),
             _ if writer.state().configs.newest().is_none() => {
                 _ = responder.send(Err(Refusal::Unavailable(
@@ -115,7 +118,9 @@ impl Pipeline {
     /// source to the next. If one is away, the config is checked later.
     pub(super) fn describe_for(&mut self, proposal: Proposal) {
         let (Self { writer, cluster, sources, .. }, described) = (self, proposal.schemas.len());
-        if let Some(missing) = sources.ids().find(|&id| sources[id].connection.is_none()) {
+        if let Some(missing) =
+            sources.ids().find(|&id| sources[id].connection.is_none() && !writer.intakes[id].is_leaving)
+        {
             let name = &writer.state().sources[missing].name;
             let why = format!("a deploy needs every source, and the leader's service.yaml lacks `{name}`");
             _ = proposal.responder.send(Err(Refusal::Unavailable(why)));

@@ -18,7 +18,7 @@ use crate::deploy::Proposal;
 use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
 use crate::reconcile::{Copies, Step};
-use crate::recorder::{SchemaRecorder, Seals, Vetting};
+use crate::recorder::{FollowUps, SchemaRecorder, Vetting};
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
@@ -28,7 +28,7 @@ pub struct SourcePipeline {
     /// Its place among the connections of this node's service config, unless they lack it.
     pub connection: Option<usize>,
     pub vetting: Vetting,
-    pub seals: Seals,
+    pub follow_ups: FollowUps,
     pub markers: Markers,
     /// The writer has all that the source had committed before this moment. It is [`Markers::complete_as_of`], but stands still
     /// while the source is [kept open](crate::writer::Writer::is_kept_open).
@@ -75,7 +75,7 @@ impl SourcePipeline {
         Self {
             connection,
             vetting,
-            seals: Seals::default(),
+            follow_ups: FollowUps::default(),
             markers,
             complete_as_of: None,
             down_since: None,
@@ -97,7 +97,7 @@ impl SourcePipeline {
         // Only a turn would put these off.
         let in_turn = [catalog, session.stream.deferrals.alarm(now)].into_iter().filter(|_| has_turns);
         in_turn
-            .chain([self.markers.alarm(now), self.copies.alarm(now), self.seals.alarm(now)])
+            .chain([self.markers.alarm(now), self.copies.alarm(now), self.follow_ups.alarm(now)])
             .flatten()
             .min()
     }

@@ -2,8 +2,8 @@
 
 mod branches;
 mod eras;
+mod follow_ups;
 mod schema;
-mod seals;
 mod vetting;
 
 use bucketsync_model::{AncestryEntry, Branch, Event, OpId, fenced_incarnation};
@@ -11,8 +11,8 @@ use bucketsync_model::{AncestryEntry, Branch, Event, OpId, fenced_incarnation};
 use self::branches::Branches;
 pub use self::branches::assume_loss;
 use self::eras::{Eras, ensure_ids_are_left};
+pub use self::follow_ups::FollowUps;
 pub use self::schema::{SchemaRecord, SchemaRecorder};
-pub use self::seals::Seals;
 pub use self::vetting::{Vetting, await_operator};
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
@@ -44,6 +44,8 @@ pub struct Recorder {
     /// Where the source keeps no record, a write goes to the log. This is the entry that has it.
     keeps_record: bool,
     promised_in: Option<EntryNumber>,
+    /// The entry with a roster that the record lacks.
+    roster_in: Option<EntryNumber>,
     unsent: Option<Box<ReservationWrite>>,
     eras: Eras,
     branches: Branches,
@@ -60,6 +62,7 @@ impl Recorder {
             is_writing: false,
             keeps_record: true,
             promised_in: None,
+            roster_in: None,
             unsent: None,
             eras: Eras::new(options.era_length, options.first_reservation),
             branches: Branches::new(branch),
@@ -134,6 +137,7 @@ impl Recorder {
             server_started_us: facts.run,
             logged,
             configs: &state.configs,
+            roster: state.roster(),
             known_config: state.identity.recorded.known_config,
             required_config: state.identity.recorded.required_config,
             early_deploy: state
@@ -268,12 +272,25 @@ impl Recorder {
         Ok(())
     }
 
+    /// Gives the record the log's roster, once that is committed. A later leader could otherwise take a source for lost.
+    pub fn record_roster(&mut self, writer: &mut Writer) {
+        if !self.is_writing && self.roster_in.take_if(|entry| *entry <= writer.applied()).is_some() {
+            let logged = writer.state().identity.recorded.logged_reservations().clone();
+            self.write(writer, Reservations { roster: writer.state().roster(), ..logged });
+        }
+    }
+
+    /// A source has been enlisted, or has begun to leave.
+    pub fn note_roster(&mut self, writer: &mut Writer) {
+        self.roster_in = Some(writer.close_entry());
+    }
+
     pub fn is_writing(&self) -> bool {
         self.is_writing
     }
 
     /// Writes the reservations as they are.
-    pub fn seal(&mut self, writer: &mut Writer) {
+    pub fn follow_up(&mut self, writer: &mut Writer) {
         self.write(writer, writer.state().identity.recorded.logged_reservations().clone());
     }
 
@@ -325,7 +342,7 @@ impl Recorder {
             "watermarks went back, from {before:?} to {marks:?}"
         );
         if self.keeps_record {
-            writer.intakes.first_mut().last_change.sealed_by.get_or_insert(before.serial + 1);
+            writer.intakes.first_mut().last_change.followed_by.get_or_insert(before.serial + 1);
             self.unsent = Some(ReservationWrite { expected: before, marks }.into());
         } else {
             promise(&mut writer.of(SourceId::FIRST), marks);

@@ -91,7 +91,8 @@ impl Vetting {
         }
         // What is under another prefix has not been kept up, even if it was once ours.
         let is_same_prefix = earlier.is_none_or(|(then, now)| then.slot == now.slot);
-        let seal = writer.intake().last_change.sealed_by.unwrap_or(logged.map_or(0, |it| it.serial) + 1);
+        let follow_up =
+            writer.intake().last_change.followed_by.unwrap_or(logged.map_or(0, |it| it.serial) + 1);
         let verdict = known.map_or_else(
             || judge_newcomer(writer, found),
             |origin| {
@@ -106,7 +107,7 @@ impl Vetting {
                     is_same_process: facts.process.is_some() && facts.process == recorded.last_process(),
                     has_reused_positions: facts.has_reused_positions,
                     unread_for,
-                    has_later_write: facts.keeps_record && ours.map(|it| it.serial) >= Some(seal),
+                    has_later_write: facts.keeps_record && ours.map(|it| it.serial) >= Some(follow_up),
                     is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
                 })
             },

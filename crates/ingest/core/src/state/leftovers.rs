@@ -23,6 +23,7 @@ impl State {
             is_in_full_repair: _,
             homes: _,
             first_source_id: _,
+            lost_sources: _,
         } = self;
         let any = |applies: fn(&Tables, &SchemaState) -> bool| {
             sources.iter().any(
@@ -42,6 +43,7 @@ impl State {
                      held_for_clocks: _,
                      trails_homes: _,
                      is_stalled: _,
+                     is_enlisted: _,
                  }| { applies(tables, schema) },
             )
         };

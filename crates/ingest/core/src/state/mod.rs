@@ -64,6 +64,9 @@ pub struct State {
     /// The ids of the sources that have been removed. A voter with an old service config must not bring one back.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_sources: BTreeSet<String>,
+    /// The ids of the sources that the record names and these disks had lost, until they are listed or removed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_sources: BTreeSet<String>,
     /// The id of the service config's first connection, unless that is `default`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_source_id: Option<String>,

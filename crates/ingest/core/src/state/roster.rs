@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::source::OwnIdentity;
 use super::{SourceState, State};
 use crate::api::sources::SourceId;
+use crate::identity::Roster;
 use crate::schema::tables::MAX_SOURCES;
 
 /// One connection of the service config.
@@ -24,6 +25,11 @@ impl SourceState {
     /// Whether any leader has taken it up. The first source counts as read.
     pub fn has_been_read(&self) -> bool {
         self.own_identity.as_ref().is_none_or(|it| it.recorded.reservations.is_some())
+    }
+
+    /// Whether only a removal takes it out of the cluster.
+    fn is_kept(&self) -> bool {
+        self.is_enlisted || self.has_been_read()
     }
 }
 
@@ -48,7 +54,7 @@ impl State {
         let is_listed = |source: &SourceState| others.iter().any(|it| it.id == source.name);
         let is_gone = |source: &SourceState| self.removed_sources.contains(&source.name);
         // So a misspelt id goes once it is corrected.
-        self.sources.retain(|source| !is_gone(source) && (is_listed(source) || source.has_been_read()));
+        self.sources.retain(|source| !is_gone(source) && (is_listed(source) || source.is_kept()));
         if let Some(why) = self.misorder(listed) {
             return vec![why];
         }
@@ -69,6 +75,29 @@ impl State {
             }
         }
         refusals
+    }
+
+    /// What the record must say of the sources.
+    pub fn roster(&self) -> Roster {
+        let names = |test: fn(&SourceState) -> bool| {
+            self.sources.iter().skip(1).filter(move |it| test(it)).map(|it| it.name.clone())
+        };
+        let removed = names(|it| it.is_leaving).chain(self.removed_sources.iter().cloned()).collect();
+        let added = names(SourceState::is_kept).chain(self.lost_sources.iter().cloned()).collect();
+        Roster::default().merged(&Roster { added, removed })
+    }
+
+    /// Adds what only the record knows of the sources.
+    pub fn take_up_roster(&mut self, found: &Roster) {
+        let Roster { mut added, mut removed } = self.roster().merged(found);
+        for source in self.sources.iter_mut().skip(1) {
+            source.is_enlisted |= added.remove(&source.name);
+            source.is_leaving = removed.remove(&source.name);
+        }
+        // The database of another source may have been made the first.
+        added.remove(self.first_id());
+        self.lost_sources = added;
+        self.removed_sources.extend(removed);
     }
 
     /// The id that the first source was last listed with.
@@ -144,6 +173,11 @@ impl State {
         }
     }
 
+    /// The one that a source is given when it is added.
+    pub fn first_dataset_of(&self, name: &str) -> u64 {
+        xxh3_64_with_seed(name.as_bytes(), self.identity.dataset)
+    }
+
     fn add_source(&mut self, first: &Listed, new: &Listed) -> Result<(), String> {
         let refuse = |why: &str| format!("source `{}` is not read: {why}", new.id);
         if self.removed_sources.contains(new.id) {
@@ -165,10 +199,11 @@ impl State {
         // The rows that its holds hide have been published.
         let others = Vec::from_iter(self.sources.ids().filter(|&it| !self.is_shard(it)));
         others.into_iter().for_each(|it| self.sources[it].is_held_whole = true);
-        let dataset = xxh3_64_with_seed(new.id.as_bytes(), self.identity.dataset);
+        let dataset = self.first_dataset_of(new.id);
         let mut source = SourceState {
             name: new.id.into(),
             tags: new.tags.clone(),
+            is_enlisted: self.lost_sources.remove(new.id),
             own_identity: Some(OwnIdentity { dataset, ..OwnIdentity::default() }),
             ..SourceState::default()
         };

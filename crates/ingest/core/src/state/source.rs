@@ -24,6 +24,9 @@ pub struct SourceState {
     /// Whether it was added under a config that did not fit it. Only configs that are deployed later read it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_deploy: bool,
+    /// Whether it is in the record's [roster](crate::identity::Roster), or about to be.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_enlisted: bool,
     /// Whether an operator has removed it. It stays until its rows are gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,

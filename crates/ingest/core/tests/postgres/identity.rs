@@ -10,7 +10,7 @@ use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
 use bytes::Bytes;
 
-use crate::lost_commits::adopt_lost_commits;
+use crate::lost_commits::{adopt_lost_commits, await_follow_up};
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 pub const NOT_OURS: &str = "is not the database that tablets are synced from";
@@ -536,23 +536,23 @@ async fn assert_is_masked(rig: &Rig) {
 #[tokio::test]
 async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover() {
     let mut rig = with_a_renamed_mask().await;
-    let standby = promoted_copy(&rig);
-    // The backup shows that the standby was running beside the old primary.
-    rig.catch_up().await;
-    let backup = back_up(&rig);
+    await_follow_up(&rig).await;
+    let (backup, standby) = (back_up(&rig), promoted_copy(&rig));
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
-    rig.source.connection.port = standby.port();
-    *rig.postgres_mut() = standby;
+    replace_source(&mut rig, standby);
     start_on(&mut rig, &backup);
     assert_is_masked(&rig).await;
 }
 
-/// This standby is made after the backup and is then restarted, so nothing tells it from a restored copy.
+/// This standby lacks a published commit.
 #[tokio::test]
 async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover_that_is_adopted() {
     let mut rig = with_a_renamed_mask().await;
-    let (backup, standby) = (back_up(&rig), promoted_copy(&rig));
+    let standby = promoted_copy(&rig);
+    rig.sql("DELETE FROM items WHERE id = 1");
+    rig.catch_up().await;
+    let backup = back_up(&rig);
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
     replace_source(&mut rig, standby);

@@ -125,6 +125,101 @@ async fn a_dump_that_is_loaded_in_place_waits_for_adopt() {
 }
 
 #[tokio::test]
+async fn a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt() {
+    const NEWER: &str = "  newer: {data: [SELECT id FROM newer]}";
+    for (options, has_newer_table, is_leading) in [
+        (&["--clean"][..], true, true),
+        (&["--clean", "--no-publications"], false, true),
+        (&["--clean", "--no-publications"], true, false),
+        (&["--clean", "--no-publications", "--single-transaction"], false, true),
+    ] {
+        let mut rig = start().await;
+        rig.sql("CREATE TABLE unread (id int PRIMARY KEY)");
+        let dump = &format!("{}/dump", rig.sql("SHOW data_directory"));
+        rig.postgres.tool("pg_dump", "postgres", &["--format=custom", "--no-blobs", "--file", dump]).unwrap();
+        if has_newer_table {
+            rig.sql("CREATE TABLE newer (id int PRIMARY KEY)");
+            rig.deploy(&format!("{BY_LIST}{NEWER}")).await;
+        }
+        rig.sql(LOST_EDIT);
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        if !is_leading {
+            rig.stop().await;
+        }
+        rig.postgres.tool("pg_restore", "postgres", &[options, &[dump.as_str()]].concat()).unwrap();
+        if !is_leading {
+            rig.lead();
+        }
+        await_request_to_adopt(&rig).await;
+        rig.change_leader().await;
+        assert_keeps_edit_until_adopted(&rig).await;
+    }
+}
+
+/// Until the log has a place in the stream past a write of the record that followed the last change.
+pub async fn await_follow_up(rig: &Rig) {
+    const SERIAL: &str = r#"SELECT substring(convert_from(lo_get(oid), 'UTF8'), '"serial":(\d+)') FROM pg_largeobject_metadata"#;
+    let serial = || rig.sql(SERIAL).parse::<u64>().unwrap();
+    let logged = |field: &str| {
+        let entries = rig.disks.entries.lock();
+        let (pattern, mut texts) =
+            (field.to_owned(), entries.iter().rev().map(|it| String::from_utf8_lossy(&it.1)));
+        let last = texts.find(|it| it.contains("\"published\":"))?;
+        last.split_once(&pattern)?.1.split([',', '}']).next()?.parse::<u64>().ok()
+    };
+    let is_placed = || {
+        logged("\"followed_by\":").is_some_and(|it| it <= serial())
+            && logged("\"placed_write\":{\"serial\":") == Some(serial())
+    };
+    rig.until("a follow-up", async || is_placed().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_crash_hides_no_restore_from_nodes_that_were_away() {
+    let mut rig = start().await;
+    let backup = rig.postgres.base_backup().unwrap();
+    rig.sql(LOST_EDIT);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    await_follow_up(&rig).await;
+    rig.stop().await;
+    replace_source(&mut rig, backup);
+    for first in [11, 21, 31] {
+        rig.sql(&format!("{} SELECT pg_switch_wal()", insert_items(first, first + 9)));
+    }
+    rig.postgres_mut().crash().unwrap();
+    rig.postgres_mut().restart().unwrap();
+    rig.lead();
+    assert_keeps_edit_until_adopted(&rig).await;
+}
+
+#[tokio::test]
+async fn a_server_whose_only_proof_is_a_later_write_of_the_record_needs_nobody() {
+    let events: [fn(&mut Rig); 2] = [
+        |rig| {
+            let standby = rig.postgres.standby().unwrap();
+            standby.promote().unwrap();
+            replace_source(rig, standby);
+        },
+        |rig| {
+            rig.sql("SELECT pg_terminate_backend(active_pid, 9000) FROM pg_replication_slots");
+            rig.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+            rig.postgres_mut().restart().unwrap();
+        },
+    ];
+    for event in events {
+        let mut rig = start().await;
+        rig.sql("UPDATE items SET body = 'kept' WHERE id = 1");
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        await_follow_up(&rig).await;
+        rig.stop().await;
+        event(&mut rig);
+        rig.sql(&insert_items(11, 20));
+        rig.lead();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
+}
+
+#[tokio::test]
 async fn a_standby_that_lacks_a_commit_which_only_a_copy_has_read_waits_for_adopt() {
     let mut rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 10)));
     let standby = rig.postgres.standby().unwrap();

@@ -259,6 +259,9 @@ async fn status_names_a_listed_old_primary_that_runs_on() {
     rig.until("the new primary's row", async || serves_item(&rig, 11).then_some(())).await;
     await_warning(&rig, &format!("{} and {} are both primaries", old.address(), rig.postgres.address()))
         .await;
+    // The comparison needs a write checkpoint.
+    old.sql(crate::leaving::FENCE).unwrap();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
 #[tokio::test]

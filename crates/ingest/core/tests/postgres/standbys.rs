@@ -145,6 +145,36 @@ async fn beside_a_wildcard_commits_wait_for_a_real_standby() {
 }
 
 #[tokio::test]
+async fn a_commit_that_alone_asks_to_wait_is_not_released_by_a_later_wildcard() {
+    const WAITING: &str =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'app'";
+    let (rig, mut standby) = start(Postgres::builder().setting("synchronous_commit", "local")).await;
+    await_standbys(&rig, "second").await;
+    standby.stop().unwrap();
+    // The slot moves on without the standby, since no commit waits.
+    rig.catch_up().await;
+    let end = rig.sql("SELECT pg_current_wal_lsn()");
+    until_sql(&rig, &format!("SELECT confirmed_flush_lsn > '{end}' FROM pg_replication_slots"), "t").await;
+
+    let client = rig.postgres.client().await.unwrap();
+    let write = "SET application_name = app; SET synchronous_commit = on; CREATE ROLE unpublished";
+    let commit = tokio::spawn(async move { client.batch_execute(write).await.unwrap() });
+    until_sql(&rig, WAITING, "1").await;
+    let await_replies = async || {
+        let later = rig.sql("SELECT now() + '3 s'");
+        until_sql(&rig, &format!("SELECT reply_time > '{later}' FROM pg_stat_replication"), "t").await;
+    };
+    let end = rig.sql("SELECT pg_current_wal_lsn()");
+    await_replies().await;
+    assert_eq!(rig.sql(&format!("SELECT flush_lsn < '{end}' FROM pg_stat_replication")), "t");
+    rig.sql("ALTER SYSTEM SET synchronous_standby_names = '*'; SELECT pg_reload_conf()");
+    await_replies().await;
+    assert_eq!(rig.sql(WAITING), "1", "the commit returned without its standby");
+    standby.restart().unwrap();
+    commit.await.unwrap();
+}
+
+#[tokio::test]
 async fn we_do_not_make_up_the_number_of_standbys() {
     for names in ["FIRST 2 (*)", "ANY 2 (*)"] {
         assert_we_stand_in_for_no_standby(Postgres::builder(), names).await;

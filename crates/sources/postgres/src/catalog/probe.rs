@@ -9,6 +9,7 @@ use tokio_postgres::Statement;
 use super::hierarchy::Hierarchies;
 use super::passing_tables::{self, PassingTables};
 use super::{CatalogReader, named_objects, unsettled};
+use crate::standbys::WalEnd;
 use crate::standbys::senders::{self, Senders};
 use crate::{CatalogScope, CatalogVersion, Error, Lsn, Result, Source, Visibility, net};
 
@@ -29,7 +30,8 @@ const PROBE: &str = "
            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8),
            extract(epoch FROM clock_timestamp() - statement_timestamp())::float8,
            current_setting('synchronous_standby_names'), current_setting('lc_monetary'),
-           (pg_current_wal_insert_lsn() - '0/0')::int8";
+           (pg_current_wal_insert_lsn() - '0/0')::int8,
+           age('3'::xid)";
 
 /// Planning would take longer than the query, and rows that came in another order would look like a change.
 const SETTINGS: &str = "SET plan_cache_mode = force_generic_plan; SET jit = off;
@@ -44,7 +46,7 @@ pub struct CatalogProbe {
     senders: Senders,
     /// As of the last version.
     pub(crate) standby_names: String,
-    pub(crate) wal_end: Lsn,
+    pub(crate) wal_end: WalEnd,
     pub(crate) standbys: senders::Reading,
 }
 
@@ -115,7 +117,10 @@ impl CatalogProbe {
         *standbys = reading;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
-        (*standby_names, *wal_end) = (row.try_get(4)?, Lsn(row.try_get::<_, i64>(6)? as u64));
+        // An age is counted from the next id, and asking for that one would use it up.
+        let next_transaction = (row.try_get::<_, i32>(7)? as u32).wrapping_add(3);
+        let position = Lsn(row.try_get::<_, i64>(6)? as u64);
+        (*standby_names, *wal_end) = (row.try_get(4)?, WalEnd { position, next_transaction });
         // The stream gives transaction ids without their epoch.
         let running = row.try_get::<_, Vec<i64>>(2)?.into_iter().map(|xid| xid as u32).collect();
         let visibility = Visibility::new(row.try_get::<_, i64>(1)? as u32, running);

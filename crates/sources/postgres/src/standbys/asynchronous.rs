@@ -211,7 +211,15 @@ mod tests {
         let mut note = |names, connected: &[&str]| {
             let hidden = |(name, pid): (&&str, i32)| Sender { pid, name: (*name).into(), flushed: None };
             let senders = connected.iter().zip(1..).map(hidden).collect();
-            standbys.note_probe(names, Lsn(20), &Reading { flushed: Lsn(20), end: Lsn(20), senders }).0
+            let end = crate::standbys::WalEnd { position: Lsn(20), next_transaction: 5 };
+            standbys
+                .note_probe(
+                    names,
+                    end,
+                    &crate::Visibility::new(5, Vec::new()),
+                    &Reading { flushed: Lsn(20), end: Lsn(20), senders },
+                )
+                .0
         };
         assert_eq!(note("", &[]), NONE);
         for (names, connected) in [("a", &["a"][..]), ("ANY 2 (a, b)", &["a", "b"])] {

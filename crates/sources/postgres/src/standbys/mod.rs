@@ -32,7 +32,7 @@ use self::asynchronous::Asynchronous;
 use self::barrier::Barrier;
 pub(crate) use self::feedback::{Feedback, FeedbackLimit};
 pub(crate) use self::names::StandbyNames;
-use crate::{ConnectOptions, Error, Lsn, Result};
+use crate::{ConnectOptions, Error, Lsn, Result, Visibility};
 
 /// How long a probe waits for the standbys. After that it goes ahead, with what they had confirmed before.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -40,6 +40,13 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const SPACING: Duration = Duration::from_millis(50);
 /// How often to ask, while a barrier waits, whether an operator has meanwhile told commits not to.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WalEnd {
+    pub position: Lsn,
+    /// Every commit before the position is of a lower id than this.
+    pub next_transaction: u32,
+}
 
 pub(crate) struct Standbys {
     options: ConnectOptions,
@@ -50,6 +57,8 @@ pub(crate) struct Standbys {
     are_awaited: bool,
     /// No commit that starts before this needs a standby any more.
     confirmed: Lsn,
+    /// While commits do not wait by default: an end before which one may have asked to. It is confirmed once all have returned.
+    unconfirmed: Option<WalEnd>,
     limit: watch::Sender<FeedbackLimit>,
     idle: Option<Barrier>,
     waiting: Option<AbortOnDropHandle<Result<Passed>>>,
@@ -69,6 +78,7 @@ impl Standbys {
             names: StandbyNames::default(),
             are_awaited: true,
             confirmed: Lsn(0),
+            unconfirmed: None,
             limit: watch::Sender::new(FeedbackLimit { position: Lsn(0), has_wildcard: false }),
             idle: None,
             waiting: None,
@@ -129,7 +139,13 @@ impl Standbys {
     }
 
     /// Takes what a probe has read. Returns [`CatalogVersion::replicated`](crate::CatalogVersion::replicated).
-    pub fn note_probe(&mut self, names: &str, wal_end: Lsn, reading: &senders::Reading) -> Lsn {
+    pub fn note_probe(
+        &mut self,
+        names: &str,
+        wal_end: WalEnd,
+        visibility: &Visibility,
+        reading: &senders::Reading,
+    ) -> Lsn {
         self.names = StandbyNames::parse(names);
         if self.names.is_empty() {
             (self.are_awaited, self.idle, self.waiting) = (true, None, None);
@@ -137,7 +153,13 @@ impl Standbys {
         let (are_awaited, has_wildcard) =
             (self.are_awaited && !self.names.is_empty(), self.names.has_wildcard());
         if !are_awaited && !has_wildcard {
-            (self.confirmed, self.waiting) = (self.confirmed.max(wal_end), None);
+            // An open transaction makes the slot keep its WAL anyway, so this wait keeps no more.
+            let is_past =
+                |it: &WalEnd| self.names.is_empty() || visibility.has_ended_before(it.next_transaction);
+            let past = [Some(wal_end), self.unconfirmed].into_iter().flatten().find(is_past);
+            self.unconfirmed = self.unconfirmed.filter(|_| past.is_none()).or(Some(wal_end));
+            self.confirmed = self.confirmed.max(past.unwrap_or_default().position);
+            self.waiting = None;
         }
         self.limit.send_replace(FeedbackLimit { position: self.confirmed, has_wildcard });
         let now = Instant::now();

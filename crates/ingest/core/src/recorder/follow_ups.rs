@@ -1,6 +1,6 @@
 //! Writes the reservations again after a source's last change, so that any server which has that write is proven to have the change.
 //!
-//! A standby, an upgraded server or one whose log has been purged can show nothing else. A source that never pauses gets no *seal*,
+//! A standby, an upgraded server or one whose log has been purged can show nothing else. A source that never pauses gets no *follow-up*,
 //! since each would be out of date at once.
 
 use std::time::Duration;
@@ -18,12 +18,12 @@ const BURST: u32 = 12;
 const SPACING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Seals {
+pub struct FollowUps {
     /// Only where markers are writes anyway. On MySQL, a write to an old primary is an errant transaction.
     is_wanted: bool,
     /// Whether one is on its way to a source other than the first.
     pub is_writing: bool,
-    /// The last change, and when its seal is due.
+    /// The last change, and when its follow-up is due.
     awaited: Option<(Position, Instant)>,
     /// When those that have been written will have been paid for by time passing.
     paid_at: Option<Instant>,
@@ -31,7 +31,7 @@ pub struct Seals {
     unplaced: Option<(u64, Option<u64>)>,
 }
 
-impl Seals {
+impl FollowUps {
     /// The source has just been given these.
     pub fn begin_session(&mut self, marks: &Reservations) {
         (self.is_wanted, self.awaited) = (marks.server_started_us != 0, None);
@@ -42,7 +42,7 @@ impl Seals {
         (self.unplaced, self.is_writing) = (Some((marks.serial, None)), false);
     }
 
-    /// A seal that is overdue waits for another write, whose end is an event.
+    /// A follow-up that is overdue waits for another write, whose end is an event.
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
         self.awaited.map(|(_, due)| due).filter(|&due| due > now)
     }
@@ -50,7 +50,7 @@ impl Seals {
     /// Returns whether to write the reservations now. It `may_write` unless a write is under way.
     pub fn tend(&mut self, writer: &SourceWriter, may_write: bool) -> bool {
         let now = writer.now.instant;
-        let Some(change) = writer.intake().last_change.unsealed().filter(|_| self.is_wanted) else {
+        let Some(change) = writer.intake().last_change.unfollowed().filter(|_| self.is_wanted) else {
             self.awaited = None;
             return false;
         };
