@@ -1,17 +1,30 @@
-# `pg_restore --clean` of a whole dump still takes commits back with no `adopt`, in two ordinary setups
+# A whole dump still took commits back with no `adopt`: on MySQL, and in two ordinary setups of Postgres
 
-**Found by** a tester of the fixes that followed 0.5.0, whose report follows.
+**Found by** a tester of the fixes that followed 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** A published row left the tablet after `pg_restore --clean`, if the dump lacked a newer table or the restoring role did not own the publication. So it did
+after `mysqldump app | mysql app`.
 
-**Promise.** B1; issue 78: "A dump that is loaded in place must wait for `adopt`". docs/failover.md states the narrow test, but the known issues list neither setup.
+**Cause.** The only sign was that *every* followed table had gone with its schema or the publication, and only Postgres looked for it.
 
-**Steps.** With the node running: `pg_dump -Fc --no-large-objects`; insert row 3, which a tablet gets; `pg_restore --clean --if-exists`.
-- `newer-table`: after the dump, a release added a table and a query of it. This is the usual rollback of a bad release.
-- `app-owner`: the app's role, which owns the tables, restores. The publication is the superuser's, so its `DROP` fails and is ignored.
+**Fix.** Any source may end its session with `Error::Reloaded`. The log keeps that sign until `adopt`, since a server shows it only once.
 
-**Seen** (twice each). Row 3 leaves the tablet, and `status` has no problem.
+| Source | Sign |
+| --- | --- |
+| Any | The record has gone back while the server ran |
+| Postgres | One table has gone with the publication. Or the older tables have all gone, and one came back before its key, as `pg_dump` orders them |
+| MySQL | The database is dropped. Or a named table or the record is dropped in the `sql_mode` that dumps set |
 
-**Cause.** `reload::is_reloaded` wants *all* followed tables gone, and the publication or schema too. `--clean` leaves a table that the dump lacks, never drops `public`, and cannot drop another role's publication.
+`pg_restore` drops and creates in separate transactions, so after a drop the catalog is taken only once it has stood still for 0.4 s. My first rule for Postgres took any
+table that came back before its key. A nightly import does just that, and would have stopped all sync each night.
 
-**Control.** As superuser with no newer table, the tablet keeps its row. **0.5.0** has it too (`on-0-5-0`).
+**Cost.** Dropping a named table or its key on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
+
+**Open.** These still pass for migrations, because nothing tells them from one before the first rows have left:
+
+- `mongorestore --drop` beside running nodes. It looks like `mongoimport --drop`, and reaches our small collection last.
+- On Postgres, a load of one table or of rows alone, or one by another role that pauses between its drops and its first table.
+- On MySQL, a load with the binlog off, of a dump that has the latest reservations.
+
+**Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`,
+`a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.

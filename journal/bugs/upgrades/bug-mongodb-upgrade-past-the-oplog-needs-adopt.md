@@ -1,15 +1,11 @@
-# Regression: an upgrade from 0.5.0 that outlasts MongoDB's oplog stops sync until `adopt`
+# Regression: an upgrade from 0.5.0 that outlasted MongoDB's oplog stopped sync until `adopt`
 
-**Found by** a tester of the fixes that followed 0.5.0, whose report follows.
+**Found by** a tester of the fixes that followed 0.5.0, which did not have it.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** `status` said that MongoDB had restarted, although it had run throughout.
 
-**Promise.** docs/mongodb.md: if the oplog rolls over, every collection is compared, and `adopt` is needed only "if the primary has also restarted or changed". Availability only.
+**Cause.** The server's process was compared with a new field of the log, which 0.5.0 never wrote.
 
-**Steps.** Run 0.5.0, stop the node, let the oplog roll over, start main on the same disk. MongoDB runs on throughout.
+**Fix.** It is compared with the run in the reservations, which every release has written. Only MySQL, which has no run, uses the new field.
 
-**Seen** (twice). No checkpoints. `status` says, falsely, "It has restarted or taken over", and asks for `adopt`.
-
-**Cause** (by reading). `is_same_process` (recorder/vetting.rs) needs `Recorded::process`, which f14b268a added and 0.5.0 never wrote. So `Presence::Unknown` objects. An operator who upgrades a cluster that has fallen off its oplog meets this too.
-
-**Controls.** main to main, and 0.5.0 to 0.5.0, go on by themselves. **0.5.0** does not have it.
+**Test.** `the_last_process_is_known_from_the_reservations_of_release_0_5`.

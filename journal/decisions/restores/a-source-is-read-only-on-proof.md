@@ -41,6 +41,8 @@ a rolled-over oplog or an invalid slot. In return, MySQL no longer asks when it 
 
 ## What is left
 
+[A later decision](inferences-and-follow-ups.md) narrows both these and the costs above.
+
 `Proof::Recovery` is the weak one. A Postgres that was restored without a new timeline, wrote on, and then crashed or was restored again has also recovered past the
 change. To drop that proof would make every restore of a base backup wait, even one that loses nothing.
 

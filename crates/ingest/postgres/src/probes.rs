@@ -287,7 +287,7 @@ impl Probes {
         check_origin(writer.source().slot, &publication)?;
         let followed = writer.source().tables.values().filter_map(described);
         let sign = reload::sign_in_holders(followed, publication.oid, &publication).map(String::from);
-        let sign = sign.or_else(|| named_tables(writer, rules).iter().find_map(|it| it.sign(&publication)));
+        let sign = sign.or_else(|| reload::sign_in_tables(&named_tables(writer, rules), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());
         }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | A followed table has gone, and the publication with it | `pg_restore --clean` by the publication's owner |
 //! | Every followed table has gone with its schema | A script that drops the schema first |
-//! | A table that a query names was made again under that name, and got its key only later | Any load: `pg_dump` puts keys after the rows |
+//! | The older tables have all gone, and one was made again and got its key only later | Any load: `pg_dump` puts keys after the rows |
 
 use std::time::Duration;
 
@@ -44,13 +44,26 @@ impl Named {
         }
     }
 
-    pub fn sign(&self, now: &Publication) -> Option<String> {
-        let table = self.namesake(now).filter(|_| !now.existing.contains(&self.oid))?;
-        let lacked_key = now.keyed_later.contains(&table.oid) || self.has_key && table.primary_key.is_none();
-        (lacked_key && !now.renamed_by.contains_key(&table.oid)).then(|| {
-            format!("{} has been dropped, and created again with no primary key at first", self.name)
+    fn was_loaded_before_its_key(&self, now: &Publication) -> bool {
+        self.namesake(now).filter(|_| !now.existing.contains(&self.oid)).is_some_and(|table| {
+            (now.keyed_later.contains(&table.oid) || self.has_key && table.primary_key.is_none())
+                && !now.renamed_by.contains_key(&table.oid)
         })
     }
+}
+
+/// An import also adds the key last, but replaces one table and leaves older ones. A dump lacks only the newer ones.
+pub fn sign_in_tables(named: &[Named], now: &Publication) -> Option<String> {
+    let loaded = named.iter().find(|it| it.was_loaded_before_its_key(now))?;
+    let (kept, gone): (Vec<_>, Vec<_>) =
+        named.iter().map(|it| it.oid).partition(|it| now.existing.contains(it));
+    let is_whole = match gone[..] {
+        [only] => now.existing.len() > 1 && now.existing.iter().all(|&it| it > only),
+        _ => kept.iter().all(|kept| gone.iter().all(|gone| kept > gone)),
+    };
+    is_whole.then(|| {
+        format!("{} and other tables have been dropped, and created again without their keys", loaded.name)
+    })
 }
 
 /// `followed` are as they were last described, under the `known` publication.

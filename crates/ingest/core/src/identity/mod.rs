@@ -161,3 +161,16 @@ impl Recorded {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_process_is_known_from_the_reservations_of_release_0_5() {
+        let stored = r#"{"watermarks": {"serial": 4, "history": 1, "incarnation": 2, "server_started_us": 77, "id_ceiling": 0,
+            "origin": {"database": {"name_hash": 3}, "publication": 0, "epoch": 0}, "era_opened_ms": 0, "renamings": 0,
+            "config": {"version": 1, "is_active": true, "hash": 5}, "files": []}}"#;
+        assert_eq!(serde_json::from_str::<Recorded>(stored).unwrap().last_process(), Some(77));
+    }
+}

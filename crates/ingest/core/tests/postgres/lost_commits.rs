@@ -156,6 +156,35 @@ async fn a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt(
     }
 }
 
+#[tokio::test]
+async fn an_adoption_holds_for_no_other_backup() {
+    let mut rig = start().await;
+    let [older, newer] = [(); 2].map(|()| rig.postgres.base_backup().unwrap());
+    rig.sql(LOST_EDIT);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    replace_source(&mut rig, newer);
+    await_request_to_adopt(&rig).await;
+    rig.postgres_mut().crash().unwrap();
+    rig.stopped_because("onnect").await;
+    rig.insist(Request::Adopt).await;
+    replace_source(&mut rig, older);
+    assert_keeps_edit_until_adopted(&rig).await;
+}
+
+#[tokio::test]
+async fn an_import_that_replaces_one_table_needs_nobody() {
+    let rig = Rig::start(
+        &format!("CREATE TABLE older (id int PRIMARY KEY); {ITEMS} {}", insert_items(1, 10)),
+        BY_LIST,
+    )
+    .await;
+    rig.catch_up().await;
+    rig.sql("CREATE TABLE file AS TABLE items; DROP TABLE items");
+    rig.sql("CREATE TABLE items AS SELECT * FROM file WHERE id > 5");
+    rig.sql("ALTER TABLE items ADD PRIMARY KEY (id)");
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
 /// Until the log has a place in the stream past a write of the record that followed the last change.
 pub async fn await_follow_up(rig: &Rig) {
     const SERIAL: &str = r#"SELECT substring(convert_from(lo_get(oid), 'UTF8'), '"serial":(\d+)') FROM pg_largeobject_metadata"#;
