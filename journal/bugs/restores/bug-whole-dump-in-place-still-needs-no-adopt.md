@@ -18,7 +18,7 @@ after `mysqldump app | mysql app`.
 `pg_restore` drops and creates in separate transactions, so after a drop the catalog is taken only once it has stood still for 0.4 s. My first rule for Postgres took any
 table that came back before its key. A nightly import does just that, and would have stopped all sync each night.
 
-**Cost.** Dropping a named table or its key on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
+**Cost.** Dropping the oldest named table on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
 
 **Open.** These still pass for migrations, because nothing tells them from one before the first rows have left:
 

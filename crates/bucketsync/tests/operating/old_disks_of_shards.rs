@@ -88,3 +88,20 @@ async fn a_cold_start_does_not_follow_a_shards_old_primary_while_the_new_one_is_
         Watcher::new(&cluster, "ada").reach(node, &edited).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_deploy_can_be_made_again_although_a_removed_shard_is_no_longer_listed() {
+    let (cluster, _sources) = fleet(1).await;
+    let (node, edited) = (cluster.node(0), format!("{RULES}# edited\n"));
+    let disk = back_up(node).await;
+    wait_for("the removal", async || node.admin(&["sources", "remove", "s2", "--yes"]).await.ok())
+        .await
+        .unwrap();
+    node.deploy(&edited).await.unwrap();
+    restart_with(&cluster, |it| _ = it.pop()).await;
+    restore(node, Some(&disk));
+    node.start().unwrap();
+    await_report(node, "sync config 2 was deployed").await;
+    node.deploy(&edited).await.unwrap();
+    Watcher::new(&cluster, "ada").reach(node, &ALL_OLD[..2]).await;
+}

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bucketsync_postgres_api::{ObjectId, Publication, Table, TableName};
 
-/// A load drops keys, then tables, and then makes tables, each in a transaction of its own. So after either kind of drop, the catalog
+/// A load drops keys, then tables, and then makes tables, each in a transaction of its own. So after such a drop, the catalog
 /// is taken only once it has stood still for the first of these, or after the second.
 pub const PAUSE: Duration = Duration::from_millis(400);
 pub const PATIENCE: Duration = Duration::from_secs(3);
@@ -22,34 +22,35 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 pub struct Named {
     oid: ObjectId,
     name: TableName,
-    has_key: bool,
 }
 
 impl Named {
     /// A partition gets its key when it is attached, whoever makes it.
     pub fn of(table: &Table) -> Option<Self> {
-        let (name, has_key) = (table.present(&table.name).clone(), table.primary_key.is_some());
-        table.partition_of.is_empty().then_some(Self { oid: table.oid, name, has_key })
+        let name = table.present(&table.name).clone();
+        table.partition_of.is_empty().then_some(Self { oid: table.oid, name })
     }
 
     fn namesake<'a>(&self, now: &'a Publication) -> Option<&'a Table> {
         now.tables.iter().find(|it| *it.present(&it.name) == self.name)
     }
 
-    /// Whether this may be the start of a load.
-    pub fn is_being_dropped(&self, now: &Publication) -> bool {
-        match self.namesake(now) {
-            Some(table) => table.oid == self.oid && self.has_key && table.primary_key.is_none(),
-            None => !now.existing.contains(&self.oid),
-        }
-    }
-
     fn was_loaded_before_its_key(&self, now: &Publication) -> bool {
         self.namesake(now).filter(|_| !now.existing.contains(&self.oid)).is_some_and(|table| {
-            (now.keyed_later.contains(&table.oid) || self.has_key && table.primary_key.is_none())
+            (now.keyed_later.contains(&table.oid) || table.primary_key.is_none())
                 && !now.renamed_by.contains_key(&table.oid)
         })
     }
+}
+
+/// Whether a table has gone, and no older one has a key, as in the middle of a load's drops.
+pub fn may_have_begun(named: &[Named], now: &Publication) -> bool {
+    let has_key = |it: &&Named| {
+        it.namesake(now).is_some_and(|table| table.oid == it.oid && table.primary_key.is_some())
+    };
+    let oldest_keyed = named.iter().filter(has_key).map(|it| it.oid).min();
+    let is_gone = |it: &&Named| !now.existing.contains(&it.oid) && it.namesake(now).is_none();
+    named.iter().filter(is_gone).any(|gone| oldest_keyed.is_none_or(|it| it > gone.oid))
 }
 
 /// An import also adds the key last, but replaces one table and leaves older ones. A dump lacks only the newer ones.

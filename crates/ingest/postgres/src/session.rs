@@ -39,7 +39,7 @@ impl Session for SlotSession {
         let is_wanted = |name: &_, oid| wanted.contains(name) || followed.concerns(oid, name);
         let mut publication = self.connection.describe(&is_wanted).await?;
         let deadline = Instant::now() + reload::PATIENCE;
-        while named.iter().any(|it| it.is_being_dropped(&publication)) && Instant::now() < deadline {
+        while reload::may_have_begun(&named, &publication) && Instant::now() < deadline {
             tokio::time::sleep(reload::PAUSE).await;
             let later = self.connection.catalog_version(&scope, awaited).await?;
             if std::mem::replace(&mut version, later).fingerprint == version.fingerprint {

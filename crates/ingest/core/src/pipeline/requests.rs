@@ -118,9 +118,9 @@ impl Pipeline {
     /// source to the next. If one is away, the config is checked later.
     pub(super) fn describe_for(&mut self, proposal: Proposal) {
         let (Self { writer, cluster, sources, .. }, described) = (self, proposal.schemas.len());
-        if let Some(missing) =
-            sources.ids().find(|&id| sources[id].connection.is_none() && !writer.intakes[id].is_leaving)
-        {
+        // Nothing else can be done until a lost config is back, not even a removal.
+        let is_awaited = writer.state().identity.recorded.awaits_config();
+        if let Some(missing) = sources.ids().find(|&id| sources[id].connection.is_none() && !is_awaited) {
             let name = &writer.state().sources[missing].name;
             let why = format!("a deploy needs every source, and the leader's service.yaml lacks `{name}`");
             _ = proposal.responder.send(Err(Refusal::Unavailable(why)));
