@@ -261,20 +261,27 @@ impl World {
         self.correct_peers();
         let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
         let is_archived = self.audit.has_cluster_of(self.record().as_ref());
-        // The archive then has what is missing, and the node must fetch that by itself.
-        let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
+        // The archive then has what is missing, and the node must fetch that by itself, unless it holds another cluster's data.
+        let history = self.record().map(|it| format!("{:016x}", it.history));
+        let has_other_data = |at: usize| {
+            let own = self.nodes[at].process.as_ref().and_then(|it| it.status().history);
+            own.is_some() && own != history
+        };
+        let is_needless = |at, reason: &str| {
+            is_archived && reason.contains("no voter has a usable log") && !has_other_data(at)
+        };
         let wants_teardown = |reason: &str| {
             ["it is empty", "it has no log", "but the learner"].iter().any(|it| reason.contains(it))
         };
         // A deposed leader reads on until it finds out.
         let is_passing = |reason: &str| reason.contains("another cluster is reading");
         let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
-        let asks = |reason: &str| {
-            reason.starts_with("an operator") && !is_needless(reason) && !is_passing(reason)
+        let asks = |at, reason: &str| {
+            reason.starts_with("an operator") && !is_needless(at, reason) && !is_passing(reason)
                 || wants_teardown(reason) && !is_archived
                 || is_disputed(reason)
         };
-        let asking: Vec<_> = reasons.filter(|(_, reason)| asks(reason)).collect();
+        let asking: Vec<_> = reasons.filter(|(at, reason)| asks(*at, reason)).collect();
         for (at, reason) in asking {
             if !self.around.judge.lock().has_seen_disaster() {
                 return self.condemn(format!("node {at} is waiting for {reason}"));

@@ -31,7 +31,7 @@ async fn a_record_that_a_dump_has_rolled_back_is_written_again_on_mysql() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MySQL"]
 async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
-    const NEW_DATABASE: &str = "DROP DATABASE app; CREATE DATABASE app; USE app;";
+    const NEW_DATABASE: &str = "DROP DATABASE app; CREATE DATABASE app; USE app;\n";
     let mysql = mysql();
     mysql.add_record_table().unwrap();
     let (cluster, mut device) = following(&mysql, 1).await;

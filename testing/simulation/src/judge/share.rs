@@ -50,7 +50,13 @@ impl Share {
         if let Some(reach) = self.match_from(&self.reach, server) {
             self.reach = reach;
         } else if let Some(reach) = self.match_from(&self.reach.taken_back(server), server) {
-            judge.count(match retreat.adopted > Some(branch) {
+            // A backup that has the commit may have come and gone since, with no leader to read it.
+            let gives_it_up = |adopted| {
+                adopted > branch
+                    || (self.reach.oldest_branch().max(retreat.followed) <= adopted
+                        && !self.reach.is_on(adopted, server))
+            };
+            judge.count(match retreat.adopted.is_some_and(gives_it_up) {
                 true => "commits taken back after `adopt`",
                 false if retreat.followed > branch => "commits of old disks that had been taken back already",
                 false if server.past.hidden > Some(branch) => "commits taken back after a hidden restore",

@@ -40,7 +40,7 @@ impl Source for FakeSource {
 
     async fn connect(&self, dataset: u64) -> Result<Arc<dyn Connection>> {
         {
-            // Restored disks can bring back a dataset whose slot a successor has dropped.
+            // Restored disks can bring back a dataset whose slot has been dropped, by a successor or to be made again.
             let FakeServer { past, slots, now, .. } = &mut *self.postgres.lock();
             if past.has_restarted && past.dropped_slots.contains(&dataset) && !slots.contains_key(&dataset) {
                 (past.has_lacked_readers_slot, past.signed_at) = (true, *now);
@@ -274,7 +274,7 @@ impl Connection for Wire {
 
     async fn drop_slot(&self, dataset: u64) -> Result<()> {
         self.call(|server| {
-            if server.slots.remove(&dataset).is_some() && dataset != self.dataset {
+            if server.slots.remove(&dataset).is_some() {
                 server.past.dropped_slots.insert(dataset);
             }
             server.readers.remove(&dataset);

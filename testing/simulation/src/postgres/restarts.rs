@@ -92,7 +92,7 @@ pub struct Past {
     pub has_seemed_restored: bool,
     /// A dataset has come back to find that it was restarted without that dataset's slot.
     pub has_lacked_readers_slot: bool,
-    /// The datasets whose slots a successor has dropped.
+    /// The datasets whose slots a leader has dropped.
     pub(super) dropped_slots: BTreeSet<u64>,
     /// A standby that had just been restarted has been promoted. That of a restored backup looks the same.
     pub has_promoted_new_standby: bool,

@@ -71,6 +71,24 @@ fn voters_under_new_names_restore_although_their_power_fails_at_any_moment() {
 }
 
 #[test]
+fn a_restore_starts_again_if_the_log_that_it_writes_is_damaged() {
+    let mut damaged = 0;
+    for mut world in archived(1, 0) {
+        world.replace_disks(0, Disks::empty());
+        let deadline = world.now + 2000;
+        while world.now < deadline {
+            world.tick();
+            if says(&world, 0, "entries to go") {
+                (0..4).for_each(|_| _ = world.nodes[0].disks.log.flip_a_bit(&mut world.rng));
+                damaged += 1;
+            }
+        }
+        time_until(&mut world, World::is_serving);
+    }
+    assert!(damaged > 0, "no restore was under way");
+}
+
+#[test]
 fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
     let next_imager = |world: &mut World| {
         let image = world.audit.head().unwrap().image;

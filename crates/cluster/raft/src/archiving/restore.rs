@@ -249,7 +249,9 @@ impl Restorer {
             self.storage.overwrite_tail(entries).await?;
             log.commit(end);
             // One segment is applied while the next is written, and no more pile up.
-            applier.reach(start).await;
+            if !self.storage.apply_to(start).await {
+                return Ok(Err(Error::Local(io::Error::other("this node's own data is damaged"))));
+            }
             self.trimmer.trim_while_catching_up().await?;
         }
         Ok(Ok(()))

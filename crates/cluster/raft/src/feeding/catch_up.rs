@@ -82,7 +82,9 @@ impl VoterCatchUp {
             self.storage.overwrite_tail(entries).await?;
             log.commit(agreed);
             // One batch is applied while the next is fetched, and no more pile up.
-            self.storage.applier().reach(start).await;
+            if !self.storage.apply_to(start).await {
+                break;
+            }
             self.trimmer.trim_while_catching_up().await?;
         }
         Ok(has_grown)

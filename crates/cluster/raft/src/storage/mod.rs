@@ -73,6 +73,15 @@ impl Storage {
         }
     }
 
+    /// Waits until the entries before `end` are applied. Returns false if damage is found first, as they then may never be.
+    pub async fn apply_to(&self, end: u64) -> bool {
+        tokio::select! {
+            biased;
+            () = self.applier.reach(end) => true,
+            () = self.damaged() => false,
+        }
+    }
+
     /// Gives up whatever is damaged. Fails if the log can no longer be written.
     pub async fn repair(&self) -> io::Result<()> {
         let paused = self.applier.pause().await;

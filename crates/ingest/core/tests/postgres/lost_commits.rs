@@ -167,7 +167,8 @@ async fn an_adoption_holds_for_no_other_backup() {
     rig.postgres_mut().crash().unwrap();
     rig.stopped_because("onnect").await;
     rig.insist(Request::Adopt).await;
-    replace_source(&mut rig, older);
+    let newer = std::mem::replace(rig.postgres_mut(), older);
+    rig.postgres_mut().take_address_of(newer).unwrap();
     assert_keeps_edit_until_adopted(&rig).await;
 }
 
