@@ -78,6 +78,8 @@ async fn a_cold_start_does_not_follow_a_shards_old_primary_while_the_new_one_is_
     Watcher::new(&cluster, "ada").reach(node, &edited).await;
     node.kill();
     old.restart().unwrap();
+    // New grants would wait beside two hosts that take writes.
+    old.sql("ALTER SYSTEM SET default_transaction_read_only = on; SELECT pg_reload_conf()").unwrap();
     for disk in [Some(&disk), None] {
         restore(node, disk);
         new.stop().unwrap();
