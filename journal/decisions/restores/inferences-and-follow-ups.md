@@ -11,7 +11,7 @@ while the nodes were down. That broke a documented recovery of a far region.
 **Weak signs are inferences.** A connector says how the server came by the position, and `LastChange::weigh` decides by one table.
 
 **The leader writes the reservations again when a source pauses for 50 ms.** A server that has that *follow-up* has every change before it, whatever became of its slot and its log.
-There may be twelve at once, and then one in 10 s.
+There may be twelve at once, and then one in 10 s. A source that never pauses gets one every 10 s too.
 
 **The log keeps a position just past the last write.** A server that started with a log reaching that far, and lacks the write, has used its positions twice. That voids every inference,
 and so catches a second recovery, and the child of another standby that was promoted to the same timeline's number. A lagging standby that went through `pg_upgrade` lacks the
@@ -22,13 +22,14 @@ follow-up too, and an upgrade already needs the current record.
 | Count `voters recover` as the operator's word | It says nothing of commits, and mends one case. |
 | Demand the follow-up of every server that has only an inference | A backup from just before it has lost nothing, and the outcome would hang on 50 ms. |
 | Void an inference if the server reaches all that was read, and its record is behind | The stream is held back for a slow standby while the record is not, so ordinary failovers would wait. Hence the position past the write. |
-| Write the record every few seconds, pause or not | It narrows what a restore can hide to those seconds. But it proves no presence, and an idle database would never be idle. |
+| Write the record only at pauses | My first version. The simulation's application never pauses, so its second recovery stayed hidden. |
+| Write it every few seconds, even with no change | It would also show a backup from before a lone change whose follow-up was never written. But an idle database's record would never rest. |
 | Follow-ups on MySQL too | A write to a primary that is being switched over is an errant transaction. MySQL has only the hourly writes. |
 
 ## What is left
 
-A source that never pauses has no follow-up. It still waits needlessly if its only sign is a new standby, and still hides a restore whose backup has the last write of the record.
-That write is at most an hour old.
+A source that never pauses still waits needlessly if its only sign is a new standby. And a second start still hides a restore whose backup has the last write of the record, which
+loses at most 10 s of commits.
 
 Disks that are older than a lost commit know nothing of it.
 

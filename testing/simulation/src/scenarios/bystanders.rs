@@ -136,6 +136,11 @@ fn a_tenant_with_a_misspelt_or_dead_home_stops_only_its_own_readers() {
 fn a_new_grant_waits_for_a_shard_that_is_down_and_status_says_so() {
     for mut world in fleets(Topology::SeveralSources, 2, GRANTED) {
         crash(&world, 2);
+        // The grants of this moment stay, since one that is revoked waits no more.
+        let until = world.now + 400;
+        world.apps[FIRST].writes = 1.0;
+        time_until(&mut world, |world| world.now >= until);
+        world.apps[FIRST].writes = 0.0;
         assert_goes_on(&mut world, |world| world.ingest_status().unwrap().checkpoint);
         assert!(says(&world, "given new access wait until source `s2`"), "{:#?}", world.ingest_status());
         assert_recovers(world);

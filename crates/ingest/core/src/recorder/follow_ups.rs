@@ -1,7 +1,7 @@
 //! Writes the reservations again after a source's last change, so that any server which has that write is proven to have the change.
 //!
-//! A standby, an upgraded server or one whose log has been purged can show nothing else. A source that never pauses gets no *follow-up*,
-//! since each would be out of date at once.
+//! A standby, an upgraded server or one whose log has been purged can show nothing else. On a source that never pauses, each *follow-up* is
+//! out of date at once, but a backup that lacks one still gives itself away.
 
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ pub struct FollowUps {
     is_wanted: bool,
     /// Whether one is on its way to a source other than the first.
     pub is_writing: bool,
-    /// The last change, and when its follow-up is due.
-    awaited: Option<(Position, Instant)>,
+    /// The last change, when its follow-up is due, and when that is due however busy the source is.
+    awaited: Option<(Position, Instant, Instant)>,
     /// When those that have been written will have been paid for by time passing.
     paid_at: Option<Instant>,
     /// The serial of a write that the stream has yet to pass, and the number of a marker that follows it.
@@ -44,7 +44,7 @@ impl FollowUps {
 
     /// A follow-up that is overdue waits for another write, whose end is an event.
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
-        self.awaited.map(|(_, due)| due).filter(|&due| due > now)
+        self.awaited.map(|(_, due, _)| due).filter(|&due| due > now)
     }
 
     /// Returns whether to write the reservations now. It `may_write` unless a write is under way.
@@ -55,9 +55,10 @@ impl FollowUps {
             return false;
         };
         let paid_at = self.paid_at.map_or(now, |it| it.max(now));
-        self.awaited.take_if(|(last, _)| *last != change);
-        let first_due = now + PAUSE.max((paid_at - now).saturating_sub(SPACING * BURST));
-        let is_due = self.awaited.get_or_insert((change, first_due)).1 <= now && may_write;
+        let latest = self.awaited.map_or(now + SPACING, |(.., latest)| latest);
+        self.awaited.take_if(|(last, ..)| *last != change);
+        let due = latest.min(now + PAUSE.max((paid_at - now).saturating_sub(SPACING * BURST)));
+        let is_due = self.awaited.get_or_insert((change, due, latest)).1 <= now && may_write;
         if is_due {
             (self.awaited, self.paid_at) = (None, Some(paid_at + SPACING));
         }
