@@ -85,13 +85,23 @@ fn a_source_that_dies_in_a_migration_or_a_commit_stops_only_its_own_readers() {
     for (nth, mut world) in fleets(Topology::SeveralSources, 1, APART).enumerate() {
         (world.apps[1].migrations, world.apps[1].mends) = (0.3, 0.9);
         world.around.sources[1].lock().ingest_links.delay = 60;
-        let until = world.now + 2000;
-        time_until(&mut world, |world| world.now >= until);
-        if nth % 2 == 1 {
-            world.around.sources[1].lock().stalls_until = until + 1000;
-            time_until(&mut world, |world| world.now >= until + 900);
+        // Few moments leave the tables in doubt, so the source dies again until one has.
+        for _ in 0..if stalls == 0 { 12 } else { 1 } {
+            world.around.sources[1].lock().down_until = 0;
+            let until = world.now + 2000;
+            time_until(&mut world, |world| world.now >= until);
+            if nth % 2 == 1 {
+                world.around.sources[1].lock().stalls_until = until + 1000;
+                time_until(&mut world, |world| world.now >= until + 900);
+            }
+            crash(&world, 1);
+            let until = world.now + 1500;
+            time_until(&mut world, |world| world.now >= until);
+            if world.ingest_status().unwrap().held_because.is_some_and(|it| it.contains("has stopped")) {
+                break;
+            }
         }
-        crash(&world, 1);
+        world.around.sources[1].lock().down_until = world.now + TROUBLE + 500;
         assert_goes_on(&mut world, |world| world.ingest_status().unwrap().checkpoint);
         stalls += usize::from(says(&world, "source `s1` has stopped"));
         assert_recovers(world);

@@ -225,7 +225,7 @@ fn adoptions_after_a_restore_and(older: u64, second: impl FnOnce(&mut World)) ->
     run_for(&mut world, older);
     keep_down(&mut world, 0);
     restore_source(&mut world, image, Recovery::BaseBackup);
-    run_for(&mut world, 8000 + 2 * older);
+    [8000, older, older].into_iter().for_each(|time| run_for(&mut world, time));
     second(&mut world);
     world.nodes[0].idle_until = 0;
     settle(&mut world);
