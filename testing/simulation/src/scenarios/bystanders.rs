@@ -97,7 +97,7 @@ fn a_source_that_dies_in_a_migration_or_a_commit_stops_only_its_own_readers() {
             crash(&world, 1);
             let until = world.now + 1500;
             time_until(&mut world, |world| world.now >= until);
-            if world.ingest_status().unwrap().held_because.is_some_and(|it| it.contains("has stopped")) {
+            if says(&world, "source `s1` has stopped") {
                 break;
             }
         }
