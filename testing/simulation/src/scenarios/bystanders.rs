@@ -95,9 +95,12 @@ fn a_source_that_dies_in_a_migration_or_a_commit_stops_only_its_own_readers() {
                 time_until(&mut world, |world| world.now >= until + 900);
             }
             crash(&world, 1);
-            let until = world.now + 1500;
-            time_until(&mut world, |world| world.now >= until);
-            if says(&world, "source `s1` has stopped") {
+            // That stops all checkpoints for a second.
+            let [earlier, later] = [400, 900].map(|time| time + world.now).map(|until| {
+                time_until(&mut world, |world| world.now >= until);
+                world.ingest_status().unwrap().checkpoint
+            });
+            if earlier == later {
                 break;
             }
         }
