@@ -16,7 +16,7 @@ after `mysqldump app | mysql app`.
 | MySQL | The database is dropped. Or a named table or the record is dropped in the `sql_mode` that dumps set |
 
 `pg_restore` drops and creates in separate transactions, so after a drop the catalog is taken only once it has stood still for 0.4 s. My first rule for Postgres took any
-table that came back before its key. A nightly import does just that, and would have stopped all sync each night.
+table that came back before its key. A nightly import does just that, and would have stopped all sync each night. The earlier rule on schemas also stopped it when the last tenant's schema was dropped, so that schema must now be one that a query names.
 
 **Cost.** Dropping the oldest named table on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
 

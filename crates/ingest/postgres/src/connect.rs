@@ -184,9 +184,9 @@ impl Approach for BySlot {
             .and_then(|it| it.timeline)
             .is_some_and(|it| it.system_id == self.server.wal_id.system_id);
         if let Some(sign) =
-            reload::sign_in_holders(tables, publication, &self.publication).filter(|_| is_same_system)
+            reload::sign_in_publication(tables, publication, &self.publication).filter(|_| is_same_system)
         {
-            return Ok(Presence::Lost(sign.into()));
+            return Ok(Presence::Lost(sign));
         }
         let search = Search {
             connection: &*self.control.0,

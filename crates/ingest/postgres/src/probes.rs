@@ -285,8 +285,8 @@ impl Probes {
         pasts: &Pasts,
     ) -> Result<SourceSchema> {
         check_origin(writer.source().slot, &publication)?;
-        let followed = writer.source().tables.values().filter_map(described);
-        let sign = reload::sign_in_holders(followed, publication.oid, &publication).map(String::from);
+        let followed = Vec::from_iter(writer.source().tables.values().filter_map(described));
+        let sign = reload::sign_in_schemas(&followed, rules.wanted(), &publication);
         let sign = sign.or_else(|| reload::sign_in_tables(&named_tables(writer, rules), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());

@@ -6,12 +6,13 @@
 //! | Sign | Comes from |
 //! | --- | --- |
 //! | A followed table has gone, and the publication with it | `pg_restore --clean` by the publication's owner |
-//! | Every followed table has gone with its schema | A script that drops the schema first |
+//! | Every followed table has gone with its schema, which a query names | A script that drops the schema first |
 //! | The older tables have all gone, and one was made again and got its key only later | Any load: `pg_dump` puts keys after the rows |
 
 use std::time::Duration;
 
 use bucketsync_postgres_api::{ObjectId, Publication, Table, TableName};
+use bucketsync_source_api::Wanted;
 
 /// A load drops keys, then tables, and then makes tables, each in a transaction of its own. So after such a drop, the catalog
 /// is taken only once it has stood still for the first of these, or after the second.
@@ -68,23 +69,25 @@ pub fn sign_in_tables(named: &[Named], now: &Publication) -> Option<String> {
 }
 
 /// `followed` are as they were last described, under the `known` publication.
-pub fn sign_in_holders<'a>(
-    followed: impl Iterator<Item = &'a Table>,
+pub fn sign_in_publication<'a>(
+    mut followed: impl Iterator<Item = &'a Table>,
     known: ObjectId,
     now: &Publication,
-) -> Option<&'static str> {
+) -> Option<String> {
+    (now.oid != known && followed.any(|it| !now.existing.contains(&it.oid))).then(|| {
+        "a synced table has been dropped together with the publication, as when a dump is loaded".into()
+    })
+}
+
+/// A schema that only a wildcard matches may be the last tenant's.
+pub fn sign_in_schemas(followed: &[&Table], wanted: &Wanted, now: &Publication) -> Option<String> {
     // OIDs rise, so a schema with a higher one was made after the table.
-    let has_lost_schema = |table: &&Table| {
-        now.schemas.get(&table.present(&table.name).schema).is_none_or(|&oid| oid > table.oid)
+    let is_gone = |table: &&Table| {
+        !now.existing.contains(&table.oid)
+            && now.schemas.get(&table.present(&table.name).schema).is_none_or(|&oid| oid > table.oid)
     };
-    let (kept, gone): (Vec<_>, Vec<_>) = followed.partition(|it| now.existing.contains(&it.oid));
-    if gone.is_empty() {
-        None
-    } else if now.oid != known {
-        Some("a synced table has been dropped together with the publication, as when a dump is loaded")
-    } else {
-        (kept.is_empty() && gone.iter().all(has_lost_schema)).then_some(
-            "every synced table has been dropped together with its schema, as when a dump is loaded",
-        )
-    }
+    let named = wanted.names.iter().map(|it| &it.schema).chain(wanted.wildcards.iter().map(|it| &it.schema));
+    let is_named = |table: &&Table| named.clone().any(|it| *it == table.name.schema);
+    (followed.iter().all(is_gone) && followed.iter().any(is_named))
+        .then(|| "every synced table has been dropped together with its schema".into())
 }

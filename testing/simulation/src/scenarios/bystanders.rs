@@ -79,32 +79,33 @@ fn assert_recovers(mut world: World) {
     assert_eq!(world.around.judge.lock().breach, None);
 }
 
+/// Few moments leave a source's tables in doubt, and those stop all checkpoints. It gives up after a while.
+fn await_doubt(world: &mut World) {
+    let writes = std::mem::replace(&mut world.apps[FIRST].writes, 1.0);
+    let (deadline, mut last) = (world.now + 8000, (OpId::ZERO, world.now));
+    while world.now < deadline.min(last.1 + 100) {
+        world.tick();
+        let checkpoint = world.ingest_status().map_or(last.0, |it| it.checkpoint);
+        last = if checkpoint == last.0 { last } else { (checkpoint, world.now) };
+    }
+    world.apps[FIRST].writes = writes;
+}
+
 #[test]
 fn a_source_that_dies_in_a_migration_or_a_commit_stops_only_its_own_readers() {
     let mut stalls = 0;
     for (nth, mut world) in fleets(Topology::SeveralSources, 1, APART).enumerate() {
         (world.apps[1].migrations, world.apps[1].mends) = (0.3, 0.9);
         world.around.sources[1].lock().ingest_links.delay = 60;
-        // Few moments leave the tables in doubt, so the source dies again until one has.
-        for _ in 0..if stalls == 0 { 12 } else { 1 } {
-            world.around.sources[1].lock().down_until = 0;
-            let until = world.now + 2000;
-            time_until(&mut world, |world| world.now >= until);
-            if nth % 2 == 1 {
-                world.around.sources[1].lock().stalls_until = until + 1000;
-                time_until(&mut world, |world| world.now >= until + 900);
-            }
-            crash(&world, 1);
-            // That stops all checkpoints for a second.
-            let [earlier, later] = [400, 900].map(|time| time + world.now).map(|until| {
-                time_until(&mut world, |world| world.now >= until);
-                world.ingest_status().unwrap().checkpoint
-            });
-            if earlier == later {
-                break;
-            }
+        let until = world.now + 2000;
+        time_until(&mut world, |world| world.now >= until);
+        if nth % 2 == 1 {
+            world.around.sources[1].lock().stalls_until = until + 1000;
+            time_until(&mut world, |world| world.now >= until + 900);
+        } else {
+            await_doubt(&mut world);
         }
-        world.around.sources[1].lock().down_until = world.now + TROUBLE + 500;
+        crash(&world, 1);
         assert_goes_on(&mut world, |world| world.ingest_status().unwrap().checkpoint);
         stalls += usize::from(says(&world, "source `s1` has stopped"));
         assert_recovers(world);

@@ -25,6 +25,8 @@ pub enum Hold {
     Unresolved { why: String },
     /// A row has failed, and is a [gap](crate::groups::gaps) in totals or among first rows. A change to the row, or a deploy, ends it.
     Gap { why: String },
+    /// The source has stopped at a place where any of its rows may be wrong. `status` names this before a copy that cannot go on.
+    Stalled { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },
     /// Some of the table's changes have yet to be applied.
@@ -39,8 +41,6 @@ pub enum Hold {
     Clocks,
     /// A repair of `homes` cannot see that a tenant has left a shard and come back. That shard's backlog then has the operator's copying.
     Homes,
-    /// The source has stopped at a place where any of its rows may be wrong.
-    Stalled { why: String },
 }
 
 /// Each hold, with the buckets of active definitions that it holds.

@@ -173,6 +173,23 @@ async fn an_adoption_holds_for_no_other_backup() {
 }
 
 #[tokio::test]
+async fn dropping_the_last_tenants_schema_needs_nobody() {
+    let tenant = |name| {
+        format!(
+            "CREATE SCHEMA {name}; CREATE TABLE {name}.jobs (id int PRIMARY KEY); INSERT INTO {name}.jobs VALUES (1);"
+        )
+    };
+    let rig =
+        Rig::start(&tenant("t_ash"), r#"bucket_definitions: {jobs: {data: ['SELECT id FROM "t_%".jobs']}}"#)
+            .await;
+    rig.catch_up().await;
+    rig.sql("DROP SCHEMA t_ash CASCADE");
+    rig.assert_serves("jobs", "SELECT '[]'::jsonb, '{}'::jsonb WHERE false").await;
+    rig.sql(&tenant("t_oak"));
+    rig.assert_serves("jobs", "SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM t_oak.jobs").await;
+}
+
+#[tokio::test]
 async fn an_import_that_replaces_one_table_needs_nobody() {
     let rig = Rig::start(
         &format!("CREATE TABLE older (id int PRIMARY KEY); {ITEMS} {}", insert_items(1, 10)),
