@@ -79,7 +79,7 @@ fn a_restore_starts_again_if_the_log_that_it_writes_is_damaged() {
         while world.now < deadline {
             world.tick();
             if says(&world, 0, "entries to go") {
-                (0..4).for_each(|_| _ = world.nodes[0].disks.log.flip_a_bit(&mut world.rng));
+                (0..4).for_each(|_| world.nodes[0].disks.log.flip_a_bit(&mut world.rng));
                 damaged += 1;
             }
         }
