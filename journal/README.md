@@ -237,6 +237,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [A standby region without an archive](decisions/restores/a-standby-region-without-an-archive.md) | Current |
 | [Starting only on evidence](decisions/restores/starting-only-on-evidence.md) | Current |
 | [A source is read only on proof](decisions/restores/a-source-is-read-only-on-proof.md) | Current |
+| [Inferences, and a write that follows the last change](decisions/restores/inferences-and-follow-ups.md) | Current |
 
 ### The archive: decisions
 
@@ -639,6 +640,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`verify` and `erase` never began while moves overlapped](bugs/several-sources/bug-verify-and-erase-waited-while-moves-overlapped.md) | Open | |
 | [A shard that once awaited a deploy was dropped by a rollback, and kept empty disks from starting](bugs/several-sources/bug-shard-awaited-a-deploy-for-ever.md) | Fixed | 0.5.1 |
 | [A shard's table got other ids, or more columns beside a mask, than the query had elsewhere](bugs/several-sources/bug-shards-shared-neither-ids-nor-lost-names.md) | Fixed | 0.5.1 |
+| [After a restore to before a shard's removal and a deploy, `deploy` and `sources remove` each waited for the other](bugs/several-sources/bug-deploy-and-removal-waited-for-each-other.md) | Fixed | 0.5.1 |
 
 ### Schema changes: bugs
 
@@ -894,6 +896,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The record aborted the application's `pg_restore`](bugs/restores/bug-the-record-aborted-a-restore.md) | Fixed | 0.5.1 |
 | [On MySQL, a move to a clone hides a restore, even one for which `status` has already asked for `adopt`](bugs/restores/bug-mysql-failover-hides-a-restore.md) | Open | |
 | [`pg_restore --clean` of a whole dump still takes commits back with no `adopt`, in two ordinary setups](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
+| [bucketsync could release a commit that waited for a synchronous standby](bugs/restores/bug-a-wildcard-released-a-commit-that-asked-to-wait.md) | Fixed | 0.5.1 |
+| [An `adopt` that had not been taken up held for any later server of the same name](bugs/restores/bug-adopt-held-for-a-later-restore.md) | Fixed | 0.5.1 |
 
 ### The archive: bugs
 
@@ -925,6 +929,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Voters asked for an operator during a restore](bugs/archive/bug-voters-asked-for-an-operator-during-a-restore.md) | Fixed | 0.4.1 |
 | [A stale archive vouched for a restore](bugs/archive/bug-a-stale-archive-vouched-for-a-restore.md) | Fixed | 0.4.1, 0.5.0 |
 | [A lost record passed for a founding that was cut short](bugs/archive/bug-a-lost-record-passed-for-a-founding-that-was-cut-short.md) | Fixed in part | 0.5.0 |
+| [A restore from the archive hung for good if the log that it had just written was damaged](bugs/archive/bug-a-restore-hung-on-its-own-damaged-log.md) | Fixed | 0.5.1 |
+| [A record that had only an owner, beside an unmounted archive, let empty disks found a new cluster](bugs/archive/bug-an-owner-alone-founded-a-new-cluster.md) | Fixed | 0.5.1 |
 
 ### Upgrades: bugs
 
@@ -1137,6 +1143,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Stages of CI passed without running](bugs/tests/bug-stages-passed-without-running.md) | Fixed | 0.5.0 |
 | [A node that the harness had killed went on writing](bugs/tests/bug-a-killed-node-went-on-writing.md) | Fixed | 0.5.1 |
 | [Tests that changed with the fixes of 0.5.1](bugs/tests/bug-tests-that-changed-with-the-fixes-of-0-5-1.md) | Fixed | 0.5.1 |
+| [The simulation's judges excused too much, and three times too little](bugs/tests/bug-the-simulations-excuses-were-too-wide.md) | Fixed | 0.5.1 |
 
 ### Reviews of a release: bugs
 
