@@ -41,8 +41,11 @@ const codeOf = (error) => error instanceof Error && 'code' in error && error.cod
 /** @param {unknown} error */
 const isLocked = (error) => codeOf(error) === '55P03';
 
-/** @param {unknown} error */
-export const isTimeout = (error) => codeOf(error) === '57014';
+/**
+ * Of a statement, or of the whole transaction.
+ * @param {unknown} error
+ */
+export const isTimeout = (error) => codeOf(error) === '57014' || codeOf(error) === '25P04';
 
 /**
  * A transaction that gives its connection back while it waits for a lock, so that a locked row delays nobody else.

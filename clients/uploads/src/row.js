@@ -135,7 +135,7 @@ export class Row {
    * soft delete, or can drop the write in the same way. So such a write is made again, and its table is watched.
    * @param {string} sql
    * @param {unknown[]} values
-   * @param {boolean} changesRow Whether the row must show that work.
+   * @param {boolean} changesRow Whether the row exists already.
    */
   async #write(sql, values, changesRow) {
     const run = async () => {
@@ -158,6 +158,8 @@ export class Row {
       );
       const marks = [rows[0].sum];
       if (changesRow && this.table.kind !== 'v') marks.push(JSON.stringify(await this.#select('ctid::text')));
+      // The counters also count an insert that was rolled back, and a change to another row.
+      if (!changesRow && this.table.canReadIds) marks.push(String((await this.#select('')).length));
       return marks;
     };
     const before = await watch();

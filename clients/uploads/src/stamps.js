@@ -40,42 +40,66 @@ export class Author {
    * or filling such a NULL, undoes nobody else's work if the device knew the value before.
    * @param {string} stamp
    * @param {string} seen The column's stamp when the device last synced.
-   * @param {boolean} withEffects Whether such a value counts as unknown.
+   * @param {boolean} isDeletion
    * @returns {boolean}
    */
-  knows(stamp, seen, withEffects) {
+  knows(stamp, seen, isDeletion) {
+    const { kind, replaced, isThis, isOwn } = this.#read(stamp);
+    if (kind === 'office') return isThis;
+    if (!isOwn || (kind === 'effect' && !isDeletion)) return false;
+    if (kind === undefined) return true;
+    return (
+      replaced !== undefined && (seen.split(' ').includes(replaced) || this.knows(replaced, seen, isDeletion))
+    );
+  }
+
+  /**
+   * Whether one of the device's writes made a trigger set the value, over none that is known to be somebody else's.
+   * After the effects of two runs, a stamp no longer says what the first replaced.
+   * @param {string} stamp
+   * @param {string} seen
+   * @returns {boolean}
+   */
+  hasSetOff(stamp, seen) {
+    const { kind, replaced, isOwn } = this.#read(stamp);
+    if (!isOwn || (kind !== 'effect' && kind !== 'emptied')) return false;
+    return replaced === undefined || this.knows(stamp, seen, true) || this.hasSetOff(replaced, seen);
+  }
+
+  /** @param {string} stamp */
+  #read(stamp) {
     const [own, replaced] = stamp.split(' ');
     const [run, place, kind] = own.split('/')[0].split('.');
     const isThis = run === this.run && Number(place) >= this.first && Number(place) <= this.last;
-    if (kind === 'office') return isThis;
-    if (kind === 'effect' && withEffects) return false;
-    if (!isThis && !(Number(place) <= (this.earlier.get(run) ?? -1))) return false;
-    if (kind === undefined) return true;
-    return (
-      replaced !== undefined &&
-      (seen.split(' ').includes(replaced) || this.knows(replaced, seen, withEffects))
-    );
+    return { kind, replaced, isThis, isOwn: isThis || Number(place) <= (this.earlier.get(run) ?? -1) };
   }
 }
 
 /**
- * The columns that have changed without the write's device having seen it, by their present names.
+ * The columns that have changed without the write's device having seen it, by their present names. `effects` are those that
+ * it has set off itself, and `others` are the rest.
  * @param {Row} row
  * @param {api.Stamps} stamps
  * @param {api.Write} write
  * @param {Author} author
- * @param {boolean} withEffects Whether that includes what the device's own writes have set off.
  */
-export function unseenColumns({ table }, stamps, write, author, withEffects) {
+export function unseenColumns({ table }, stamps, write, author) {
   const seen = new Map(Object.entries(write.seen ?? {}));
-  const names = Object.entries(stamps)
+  const unseen = Object.entries(stamps)
     .filter(([name, stamp]) => stamp !== seen.get(name))
-    .filter(([name, stamp]) => !author.knows(String(stamp), String(seen.get(name) ?? ''), withEffects))
-    .map(([name]) => presentName(name, table.options))
-    .filter((name) => name !== undefined)
-    // A trigger sees no generated value, so each update stamps it. It changes only with the columns that it is made of.
-    .filter((name) => !table.columns.get(name)?.isGenerated);
-  return [...new Set(names)];
+    .filter(
+      ([name, stamp]) => !author.knows(String(stamp), String(seen.get(name) ?? ''), write.op === 'DELETE'),
+    );
+  const namesOf = (/** @type {boolean} */ isEffect) => {
+    const names = unseen
+      .filter(([name, stamp]) => author.hasSetOff(String(stamp), String(seen.get(name) ?? '')) === isEffect)
+      .map(([name]) => presentName(name, table.options))
+      .filter((name) => name !== undefined)
+      // A trigger sees no generated value, so each update stamps it. It changes only with the columns that it is made of.
+      .filter((name) => !table.columns.get(name)?.isGenerated);
+    return [...new Set(names)];
+  };
+  return { others: namesOf(false), effects: namesOf(true) };
 }
 
 /**

@@ -25,12 +25,18 @@
  * @property {boolean} canReadIds
  * @property {number | null} keyWidth The fewest columns of a unique index that has `id`. A view of one table's `id` has that table's.
  * @property {string[]} beneath The oids of this table, and of all whose rows it shows.
+ * @property {string} stampSchema Where `stamp()` is, as the start of its name.
  * @property {Column[]} columnList
  * @property {Part[]} parts
  *
  * @typedef {Catalog & { name: string, options: api.TableOptions, columns: Map<string, Column> }} Table
  * Its name is quoted for SQL.
  */
+
+// Only a view's stored query says which table and column its `id` shows. If that text ever changes, the view has no key.
+const ORIGIN_OF_ID = ':resname id :ressortgroupref [0-9]+ :resorigtbl ([0-9]+) :resorigcol ([0-9]+)';
+// An app may have a function of that name too.
+const IS_STAMP = "(proname = 'stamp' AND prosrc LIKE '%app.device%')";
 
 // In `tgtype`, 1 is FOR EACH ROW, 2 is BEFORE, 16 is UPDATE and 64 is INSTEAD OF. Triggers run in their names' order.
 const DESCRIBE = `
@@ -50,22 +56,25 @@ const DESCRIBE = `
     SELECT below, inherits, shows_id AND has_id FROM beneath, LATERAL (
       SELECT inhrelid, true, true FROM pg_inherits WHERE inhparent = beneath.oid
       UNION ALL
-      SELECT refobjid, false,
-        bool_or(EXISTS (SELECT FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid AND attname = 'id'))
+      SELECT DISTINCT refobjid, false, (
+        SELECT coalesce(bool_and(attname IS NOT DISTINCT FROM 'id'), false)
+        FROM regexp_matches(ev_action::text, '${ORIGIN_OF_ID}', 'g') AS origin
+        LEFT JOIN pg_attribute ON attrelid = origin[1]::oid AND attnum = origin[2]::int)
       FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
       WHERE ev_class = beneath.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class
-      GROUP BY refobjid
     ) AS _ (below, inherits, has_id)
   ), keyed AS (
     SELECT min(oid) AS oid FROM beneath JOIN pg_class USING (oid) WHERE relkind <> 'v' AND NOT is_child
     HAVING count(*) = 1 AND bool_and(shows_id)
   ), triggers AS (
-    SELECT tgrelid, tgname, tgtype, proname = 'stamp' AND tgattr = '' AND tgqual IS NULL AS stamps,
-      proname IN ('stamp', 'suppress_redundant_updates_trigger') AS is_known
+    SELECT tgrelid, tgname, tgtype, ${IS_STAMP} AND tgattr = '' AND tgqual IS NULL AS stamps,
+      ${IS_STAMP} OR proname = 'suppress_redundant_updates_trigger' AS is_known
     FROM family JOIN pg_trigger ON tgrelid = family.oid JOIN pg_proc ON pg_proc.oid = tgfoid
     WHERE tgenabled IN ('O', 'A') AND tgtype & 1 = 1 AND tgtype & 66 <> 0
   )
   SELECT relkind AS kind,
+    coalesce((SELECT nullif(pronamespace::regnamespace::text, 'public') || '.' FROM pg_proc
+      WHERE oid = to_regprocedure('stamp()')), '') AS "stampSchema",
     ARRAY (SELECT oid::text FROM beneath) AS beneath,
     EXISTS (SELECT FROM beneath JOIN pg_class USING (oid) WHERE is_child AND NOT relispartition) AS "hasChildren",
     relhasrules OR EXISTS (SELECT FROM triggers WHERE NOT is_known) AS "canSkip",
@@ -137,7 +146,7 @@ export function idFault({ name, kind, keyWidth, columns, options }) {
  * Why a change of the table could go without a stamp, so that an edit would overwrite it unseen.
  * @param {Table} table
  */
-export function stampFault({ name, parts }) {
+export function stampFault({ name, parts, stampSchema }) {
   if (parts.length === 0)
     return `${name} shows no table's \`stamps\`. Add them, or give it \`conflicts: 'device-wins'\``;
   for (const { name, stamper, later } of parts) {
@@ -145,7 +154,7 @@ export function stampFault({ name, parts }) {
       return (
         `${name} has no stamps, by which conflicts are found. Give it \`conflicts: 'device-wins'\`, or run: ` +
         `ALTER TABLE ${name} ADD IF NOT EXISTS stamps jsonb; ` +
-        `CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON ${name} FOR EACH ROW EXECUTE FUNCTION stamp()`
+        `CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON ${name} FOR EACH ROW EXECUTE FUNCTION ${stampSchema}stamp()`
       );
     if (later !== null)
       return (

@@ -134,8 +134,7 @@ export class Writer {
   async #update(row, write, cells) {
     const isStamped = hasStamps(row.table);
     const stamps = isStamped || !enforcesIds(row.table) ? await row.find({ lock: isStamped }) : {};
-    const unseen = unseenColumns(row, stamps, write, this.author, true);
-    const ofOthers = unseenColumns(row, stamps, write, this.author, false);
+    const { others, effects } = unseenColumns(row, stamps, write, this.author);
     /** @type {Set<string>} */
     const judged = new Set();
     /** @type {(kind: keyof REASONS, columns: string[]) => Promise<void>} */
@@ -150,10 +149,11 @@ export class Writer {
       row.differing(new Map([...cells].filter(([name]) => columns.includes(name))));
 
     await judge('later', await changing(this.#laterColumns(row)));
-    await judge('unseen', await changing(ofOthers));
-    await judge('effect', await changing(unseen.filter((name) => !ofOthers.includes(name))));
-    await judge('unseen', await fillingColumns(row, cells, unseen));
-    await judge('doubtful', await changing(doubtfulColumns(row, unseen, [...cells.keys()])));
+    await judge('unseen', await changing(others));
+    await judge('unseen', await fillingColumns(row, cells, others));
+    await judge('effect', await changing(effects));
+    await judge('effect', await fillingColumns(row, cells, effects));
+    await judge('doubtful', await changing(doubtfulColumns(row, [...others, ...effects], [...cells.keys()])));
     await row.update(cells);
   }
 
@@ -165,13 +165,13 @@ export class Writer {
     const later = this.#laterColumns(row).filter((name) => name !== null);
     for (let isDone = false; !isDone;) {
       const stamps = await row.find();
-      const unseen = unseenColumns(row, stamps, write, this.author, false).filter(
-        (name) => !later.includes(name),
-      );
+      const { others, effects } = unseenColumns(row, stamps, write, this.author);
+      const isNew = (/** @type {string} */ name) => !later.includes(name);
       const lost = [
         ...(await this.#settle(row, write, 'later', later)),
-        ...(await this.#settle(row, write, 'unseen', unseen)),
+        ...(await this.#settle(row, write, 'unseen', others.filter(isNew))),
       ];
+      if (lost.length === 0) await this.#settle(row, write, 'effect', effects.filter(isNew));
       isDone = lost.length > 0 || (await row.delete(stamps));
     }
   }

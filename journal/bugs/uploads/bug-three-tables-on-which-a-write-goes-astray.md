@@ -15,8 +15,10 @@ In each case the app was told nothing, and no upload was kept.
 **Fix.** Ids are trusted only on a key, a UUID, a sequence or `uniqueIds`. `describe` walks down from a view to the tables whose rows it shows. A view that shows the `id` of its only table has that
 table's key, and any other has none. An insert looks for its id wherever no index does. A write that Postgres did not count has taken effect only if one of those tables changed.
 
-We first meant to ask every view for `uniqueIds`. That would have stopped the edits of apps whose view only renames a column. The catalog says which columns a view reads, and not which it
-selects. So `SELECT n AS id, id AS other` still passes for a keyed view, although a write that finds two rows is refused there too.
+We first meant to ask every view for `uniqueIds`. That would have stopped the edits of apps whose view only renames a column.
+
+**The fix's tester broke it three ways.** `pg_depend` says which columns a view reads, and not which it selects, so `SELECT n AS id, id AS pk` passed for a keyed view. We now read the column's origin from
+the view's stored query. Postgres's counters also count an insert that was rolled back, and a change to another row, so an insert must now make its id appear. And any function named `stamp` passed for ours.
 
 **Cost.** A table with no index on `id` is read whole for each insert, as it already was for each edit. A trigger that stores an insert in an unrelated table now has the upload kept for the office.
 

@@ -367,6 +367,8 @@ test.each([
   `${CREWS}; ALTER TABLE jobs DROP CONSTRAINT jobs_pkey; CREATE VIEW shown AS TABLE jobs`,
   `CREATE TABLE jobs (id serial PRIMARY KEY, crew text, n int); INSERT INTO jobs VALUES (7, 'south', 1);
    CREATE VIEW shown AS SELECT n AS id, crew FROM jobs`,
+  `CREATE TABLE jobs (id serial PRIMARY KEY, crew text, n int); INSERT INTO jobs VALUES (7, 'south', 1);
+   CREATE VIEW shown AS SELECT n AS id, id AS pk, crew FROM jobs`,
 ])("a deletion through a view does not reach another crew's row (%#)", async (schema) => {
   const { backend, write, send, column } = await field(schema, { conflicts: 'device-wins', table: 'shown' });
   // The device deletes north's job 1, which has gone already.
@@ -397,8 +399,8 @@ test.each([false, true])(
   },
 );
 
-test('a write that has timed out for ten minutes is kept, and its queue goes on', async () => {
-  const timeout = "RAISE 'canceling statement due to statement timeout' USING ERRCODE = 'query_canceled'";
+test.each(['57014', '25P04'])('a write that has timed out for ten minutes is kept (%s)', async (code) => {
+  const timeout = `RAISE 'timeout' USING ERRCODE = '${code}'`;
   const { sql, backend, patch } = await field(`${JOBS}; ${trigger('slow', 'BEFORE UPDATE', timeout)}`);
   const upload = { device: 'd', sequence: 1, writes: [patch({ note: 'new' })] };
   for (let times = 0; times < 2; times++)
@@ -439,4 +441,40 @@ test.each([
     writes: [patch({ n: 2 })],
   });
   expect([answer.refusal, await sql("SELECT n FROM jobs WHERE id = 'a'")]).toEqual([null, [{ n: 2 }]]);
+});
+
+test.each([
+  "UPDATE jobs SET n = n + 1 WHERE id = 'a'; RETURN NULL",
+  "INSERT INTO repairs VALUES ('b'); RETURN NULL; EXCEPTION WHEN unique_violation THEN RETURN NULL",
+])('an insert whose trigger stores something else is kept (%#)', async (body) => {
+  const { write, send } = await field(
+    `${JOBS}; CREATE TABLE repairs (UNIQUE (id)) INHERITS (jobs); INSERT INTO repairs VALUES ('b');
+    ${trigger('route', 'BEFORE INSERT', body)}`,
+    { conflicts: 'device-wins' },
+  );
+  expect(await send(write('PUT', 'c', {}))).toContain('you may not make this change');
+});
+
+test("an app's own stamp() does not pass for the package's", async () => {
+  const { backend } = await field(`${JOBS}; CREATE SCHEMA app;
+    CREATE FUNCTION app.stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$;
+    CREATE OR REPLACE TRIGGER stamp BEFORE INSERT OR UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION app.stamp()`);
+  await expect(backend().check()).rejects.toThrow('has no stamps');
+});
+
+test.each(['PATCH', 'DELETE'])("server-wins keeps a %s that meets two runs' effects", async (op) => {
+  const { backend, write, patch } = await field(
+    `${JOBS}; ${trigger('tally', 'AFTER UPDATE OF note', "UPDATE jobs SET n = n + 1 WHERE id = 'b'; RETURN NULL")}`,
+    { conflicts: 'server-wins' },
+  );
+  const writes = [patch({ note: 'one' }), patch({ note: 'two' }), write(op, 'b', { n: 50 })];
+  const refusals = [];
+  for (const [at, write] of writes.entries()) {
+    const earlier = Object.fromEntries(writes.slice(0, at).map((_, run) => [`run${run}`, run]));
+    const history = { run: `run${at}`, marks: [`mark${at}`], earlier };
+    refusals.push(
+      (await backend().store('ann', { device: 'd', sequence: at, writes: [write], history })).refusal,
+    );
+  }
+  expect(refusals).toEqual([null, null, 'an earlier change on this device has made the server set n since']);
 });
