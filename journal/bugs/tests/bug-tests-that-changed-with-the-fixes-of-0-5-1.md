@@ -10,7 +10,7 @@ none of those changes, and judged by reading, without running the old tests. Fil
 | The simulation's failovers (`postgres/restarts.rs`) | A promoted server's start time was the failover's. It is now always that of the first standbys, or of the last restore that changed the commits. | The usual standby is modelled better. But no seed draws a standby that was made or restarted shortly before its promotion, which is the hard case of the new proof. Draw both. |
 | `identity::a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover` | The standby runs before the backup, and is not restarted. | The assertions are the same, but the story was eased until the new rule asks for no `adopt`. The old story has since been restored beside it, with `adopt`, as `…that_is_adopted`. |
 | `old_primaries::status_names_a_listed_old_primary_that_runs_on` | It waits for one row, and no longer compares all rows. | Slight. The comparison needs a write checkpoint, which is now rightly withheld. Fence the old primary at the end, and compare. |
-| `rules::nulls`, the part on `text_with_its_nulls` | It went with that function. | Slight. It checked the fingerprints after a rollback for five styles of config. `operating::nulls` checks one, of edition 3. Add bucket definitions there. |
+| `rules::nulls`, the part on `text_with_its_nulls` | It went with that function. | Slight. It checked the fingerprints after a rollback for five styles of config. Since restored, for the compile that a rollback now uses. |
 | `against_powersync::judge`, NULL ids | It excused a missing row with no id in any config with `AS id`. | The row could be missing for any reason. [Since narrowed](../queries/bug-a-user-id-gained-rows-with-no-warning.md) by this reader, whose own change has had no second reader. |
 
 ## Rightly changed

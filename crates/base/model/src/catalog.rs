@@ -52,6 +52,12 @@ pub struct Fit {
     /// Between two documents, a string does not match the ObjectId, UUID or date that it spells.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub matches_by_type: bool,
+    /// `lower` and `upper` lack Unicode's special cases, as they do in MySQL, and in Postgres under all but a few collations.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_simple_case: bool,
+    /// A denial's JSON members are all filed under their text. Release 0.4.1 filed some only under a number.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub denies_by_text: bool,
     /// On MySQL, a grant or a join by text follows the collation.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub follows_collations: bool,
@@ -81,6 +87,8 @@ impl Fit {
             has_text_members: self.has_text_members || other.has_text_members,
             compares_as_mysql: self.compares_as_mysql || other.compares_as_mysql,
             matches_by_type: self.matches_by_type || other.matches_by_type,
+            denies_by_text: self.denies_by_text || other.denies_by_text,
+            has_simple_case: self.has_simple_case || other.has_simple_case,
             follows_collations: self.follows_collations || other.follows_collations,
             collations,
         }

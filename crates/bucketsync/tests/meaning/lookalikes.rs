@@ -34,8 +34,10 @@ async fn a_string_matches_only_a_string_in_another_document_on_mongodb() {
     collection.insert_many(documents.collect_vec()).await.unwrap();
     let copied = copy(&server).await;
     let served = |query: &str, nth: usize| {
-        let claims =
-            json!({"sub": format!("u{nth}"), "text": texts[nth % texts.len()]}).as_object().unwrap().clone();
+        let claims = json!({"sub": format!("u{nth}"), "text": texts[nth % texts.len()], "texts": texts})
+            .as_object()
+            .unwrap()
+            .clone();
         let request = Request { query: query.into(), edition: Edition::Three, claims };
         Ids::from_iter(Service::new(&copied).serve(&request).expect(query).rows.into_keys())
     };
@@ -62,6 +64,19 @@ async fn a_string_matches_only_a_string_in_another_document_on_mongodb() {
             (format!("{select} EXISTS (SELECT 1 {mine} AND t.a IN o.list)"), &by_type),
             (format!("{select} t.a IN (SELECT p.a FROM t AS p WHERE p.a IN (SELECT o.a {mine}))"), &by_type),
             (format!("{select} t.a IN (SELECT o.a {mine}) AND t.a = auth.parameter('text')"), &by_type),
+            (format!("{select} t.a = auth.parameter('text') AND t.a IN (SELECT o.a {mine})"), &by_type),
+            (format!("{select} t.a IN auth.parameter('texts') AND t.a IN (SELECT o.id {mine})"), &by_type),
+            (
+                format!(
+                    "{select} t.a = auth.parameter('text') AND EXISTS (SELECT 1 {mine} AND o.a = auth.parameter('text'))"
+                ),
+                &by_text,
+            ),
+            (
+                tree(&format!("SELECT o.a {mine}"))
+                    .replace(select, &format!("{select} t.a = auth.parameter('text') AND")),
+                &by_type,
+            ),
             (tree(&format!("SELECT o.a {mine}")), &by_type),
             (tree("SELECT auth.parameter('text') AS a"), &by_text),
             (format!("{select} CAST(t.a AS text) IN (SELECT o.a {mine})"), &by_text),
@@ -83,4 +98,38 @@ async fn a_string_matches_only_a_string_in_another_document_on_mongodb() {
         );
         assert!(served(&denied, nth).is_disjoint(&by_type) && served(&denied, nth).len() >= values.len() - 2);
     }
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_group_is_whole_however_its_key_is_stored_and_a_numeric_id_has_an_order_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let spelt =
+        |id: i32| if id % 2 == 0 { Bson::from(OID) } else { ObjectId::parse_str(OID).unwrap().into() };
+    collection
+        .insert_many((0..7).map(|id| doc! {"_id": id, "n": id, "a": spelt(id)}).collect_vec())
+        .await
+        .unwrap();
+    let copied = copy(&server).await;
+    let served = |query: &str, sub: serde_json::Value| {
+        let claims = json!({"sub": sub, "text": OID}).as_object().unwrap().clone();
+        let request = Request { query: query.into(), edition: Edition::Three, claims };
+        let rows = Service::new(&copied).serve(&request).expect(query).rows;
+        rows.iter().map(|(id, value)| if value.is_null() { id.clone() } else { value.to_string() }).join(" ")
+    };
+    assert_eq!(
+        served(
+            "SELECT a AS id, count(*) AS v FROM t WHERE a = auth.parameter('text') GROUP BY a",
+            json!("ann")
+        ),
+        "7"
+    );
+    let beside_a_join = "EXISTS (SELECT 1 FROM t AS o, t AS p WHERE o.n = 1 AND p.a = o.a)";
+    let last = format!(
+        "SELECT _id AS id FROM t WHERE a = auth.parameter('text') AND {beside_a_join} ORDER BY n DESC LIMIT 2"
+    );
+    assert_eq!(served(&last, json!("ann")), "5 6");
+    let above = "SELECT _id AS id FROM t WHERE n IN (SELECT o.n FROM t AS o WHERE o.n > auth.user_id())";
+    assert_eq!([served(above, json!(4)), served(above, json!("4"))], ["5 6", ""]);
 }

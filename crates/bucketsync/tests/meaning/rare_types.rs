@@ -1,4 +1,4 @@
-//! Forms over types and values that the random comparison does not draw. Those that still differ are known issues.
+//! Forms over types and values that the random comparison does not draw.
 
 use bucketsync_testkit::{MySql, Postgres};
 
@@ -6,15 +6,16 @@ use crate::{items, mysql, postgres};
 
 const POSTGRES_TABLE: &str = r#"CREATE TYPE signoff AS (signer text, day date);
     CREATE TABLE t (id int PRIMARY KEY, code char(8), done int, total int, share numeric, approved signoff,
-        tags text[], free bpchar, city text COLLATE "C.utf8", rate real);
+        tags text[], free bpchar, city text COLLATE "C.utf8", rate real, photo bytea);
     INSERT INTO t VALUES
-        (1, 'a-pub', 1, 4, 0, ('bob', '2024-01-01'), '{a}', 'hr', 'Oslo', 0.5),
-        (2, 'b-hr', 3, 4, 0, (NULL, NULL), '{{a,b},{secret,c}}', 'hr ', 'İstanbul', 0.1),
-        (3, 'c', 3, 0, 0, NULL, '{}', 'ok', 'Gießen', 1)"#;
+        (1, 'a-pub', 1, 4, 0, ('bob', '2024-01-01'), '{a}', 'hr', 'ΟΔΟΣ', 0.5, 'hi'),
+        (2, 'b-hr', 3, 4, 0, (NULL, NULL), '{{a,b},{secret,c}}', 'hr ', 'İstanbul', 0.1, ''),
+        (3, 'c', 3, 0, 0, NULL, '{}', 'ok', 'Gießen', 1, NULL)"#;
 
 const MYSQL_TABLE: &str = "SET NAMES utf8mb4;
-    CREATE TABLE t (id int PRIMARY KEY, owner varchar(40), price float(7,2), org binary(2), name varchar(9) COLLATE cp1251_bin);
-    INSERT INTO t VALUES (1, 'user:ann', 5, x'0001', 'я'), (2, 'user:susann', 0.10, x'abcd', 'ё')";
+    CREATE TABLE t (id int PRIMARY KEY, owner varchar(40), price float(7,2), org binary(2), name varchar(9) COLLATE cp1251_bin,
+        code int(4) zerofill, rate double(7,2));
+    INSERT INTO t VALUES (1, 'user:ann', 5, x'0001', 'я', 7, 0.1), (2, 'user:susann', 0.10, x'abcd', 'ё', 1234, 2)";
 
 /// For each condition, whether it gives the source's rows. `None` if it is refused.
 async fn agreement_with_postgres(tests: &str) -> Vec<Option<bool>> {
@@ -66,27 +67,58 @@ async fn trim_takes_only_one_letter_on_mysql() {
     assert_eq!(agreement_with_mysql(tests).await, [None, Some(true), Some(true)]);
 }
 
-macro_rules! known_issues {
-    ($($(#[$attribute:meta])* $name:ident: $judge:ident($test:literal);)*) => {$(
-        #[tokio::test]
-        #[should_panic(expected = "known issue")]
-        $(#[$attribute])*
-        async fn $name() {
-            assert_ne!($judge($test).await, [Some(false)], "known issue");
-        }
-    )*};
+#[tokio::test]
+async fn an_array_is_searched_in_all_its_dimensions() {
+    let tests = "NOT 'secret' = ANY(tags); 'c' = ANY(tags); NOT EXISTS (SELECT 1 FROM t AS o WHERE rtrim(t.code) = ANY(o.tags));
+        id IN (SELECT o.id FROM t AS o WHERE 'b' = ANY(o.tags))";
+    assert_eq!(agreement_with_postgres(tests).await, [Some(true); 4]);
 }
 
-known_issues! {
-    known_issue_any_misses_an_arrays_second_dimension: agreement_with_postgres("NOT 'secret' = ANY(tags)");
-    known_issue_a_bpchar_with_no_length_keeps_its_spaces:
-        agreement_with_postgres("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND o.free = t.free)");
-    known_issue_lower_has_the_special_cases_of_unicode: agreement_with_postgres("lower(city) != 'istanbul'");
-    known_issue_any_rounds_its_constants_to_a_real: agreement_with_postgres("rate = ANY(ARRAY[0.1, 0.5])");
-    #[ignore = "needs MySQL"]
-    known_issue_a_float_is_compared_without_its_scale_on_mysql: agreement_with_mysql("price > 0.10");
-    #[ignore = "needs MySQL"]
-    known_issue_text_of_no_column_is_compared_by_bytes_on_mysql: agreement_with_mysql("hex(org) != 'abcd'");
-    #[ignore = "needs MySQL"]
-    known_issue_an_order_of_bytes_follows_unicode_on_mysql: agreement_with_mysql("name > 'а'");
+#[tokio::test]
+async fn a_bpchar_with_no_length_is_matched_without_its_spaces() {
+    let tests = "NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND o.free = t.free); free != 'hr';
+        NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND rtrim(o.free) = rtrim(t.free))";
+    assert_eq!(agreement_with_postgres(tests).await, [None, Some(true), Some(true)]);
+}
+
+#[tokio::test]
+async fn a_case_changes_by_unicodes_special_rules_only_under_icu() {
+    let tests = "lower(city) != 'istanbul'; upper(city) = 'GIESSEN'; upper(city) = 'GIEßEN'; lower(city) = 'οδος'; city NOT ILIKE 'ist%';
+        lower(city) IN (SELECT lower(o.city) FROM t AS o); city ILIKE 'İst%'; upper(city) = upper('gießen'); city ILIKE 'gX_%' ESCAPE 'X'";
+    assert_eq!(agreement_with_postgres(tests).await, [[Some(true); 6].as_slice(), &[None; 3]].concat());
+
+    let server = Postgres::start().unwrap();
+    let (client, copied) = postgres::copy(&server, &POSTGRES_TABLE.replace("C.utf8", "und-x-icu")).await;
+    let query = "SELECT id FROM t WHERE upper(city) = 'GIESSEN' OR lower(city) = 'οδος'";
+    assert_eq!(copied.serve(query).map(|it| it.ids), postgres::ask(&client, query).await);
+}
+
+#[tokio::test]
+async fn a_form_whose_meaning_only_its_spelling_or_the_session_decides_is_refused() {
+    let tests = "rate = ANY(ARRAY[0.1, 0.5]); rate IN (0.1, 0.5); rate = ANY(ARRAY[1, 0.5]); CAST(photo AS text) != 'hi'";
+    assert_eq!(agreement_with_postgres(tests).await, [None, Some(true), Some(true), None]);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn what_a_declaration_adds_to_a_type_is_heeded_or_refused_on_mysql() {
+    let refused = "price > 0.10; price + 1 > 1.1; name > 'а'; code LIKE '000%'; char_length(code) = 4";
+    assert_eq!(agreement_with_mysql(refused).await, [None; 5]);
+    let served =
+        "price > 0; price = 5; CAST(price AS real) > 0.10; rate > 0.1; rate != 0.10; code = 7; name = 'я'";
+    assert_eq!(agreement_with_mysql(served).await, [Some(true); 7]);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn text_of_no_column_is_compared_only_where_no_collation_matters_on_mysql() {
+    let choice = "CASE WHEN id = 1 THEN 'Open' ELSE 'Closed' END";
+    let refused = format!(
+        "hex(org) != 'abcd'; hex(org) = 'abcd'; hex(org) NOT LIKE 'a%'; {choice} != 'open'; {choice} < 'd'; {choice} NOT LIKE 'o%'"
+    );
+    assert_eq!(agreement_with_mysql(&refused).await, [None; 6]);
+    let served = format!(
+        "hex(org) != 'ABCD'; lower(hex(org)) != 'abcd'; hex(org) > 'A'; {choice} != 'Open'; {choice} < 'D'"
+    );
+    assert_eq!(agreement_with_mysql(&served).await, [Some(true); 5]);
 }

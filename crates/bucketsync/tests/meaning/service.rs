@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bucketsync_rules::{
     Diagnostic, Groups, JsonObject, Limits, Output, Plan, Role, Scratch, Severity, SourceColumn, SourceTable,
-    Star, View,
+    Star, UNKNOWN_KEY, UNKNOWN_ROW, View,
 };
 use bucketsync_source_api::Field;
 use serde_json::{Value as Json, json};
@@ -59,6 +59,8 @@ pub struct Served {
     pub rows: BTreeMap<String, Json>,
     /// The rows on which an expression failed. `status` names them.
     pub failed: Ids,
+    /// Whether one of those has left a group of the tablet's in doubt, so that it gets no checkpoint.
+    pub waits: bool,
 }
 
 pub struct Service<'a> {
@@ -121,15 +123,24 @@ impl<'a> Service<'a> {
         let granted = querier.resolve(&plan, limits, |definition, key, visit| {
             rows(definition, key).for_each(|(_, data)| visit(data));
         });
-        let rows = granted.unwrap().into_iter().flat_map(|it| rows(it.definition, &it.parameters));
+        let granted = granted.unwrap();
+        let is_in_doubt = |definition, key: &str| rows(definition, key).any(|(_, data)| data == UNKNOWN_ROW);
+        let waits = granted
+            .iter()
+            .any(|it| is_in_doubt(it.definition, &it.parameters) || is_in_doubt(it.definition, UNKNOWN_KEY));
+        let rows = granted.iter().filter(|_| !waits).flat_map(|it| rows(it.definition, &it.parameters));
         let value = |data: &str| serde_json::from_str::<Json>(data).unwrap()["v"].take();
-        Ok(Served { rows: rows.map(|(id, data)| (id.clone(), value(data))).collect(), failed })
+        Ok(Served { rows: rows.map(|(id, data)| (id.clone(), value(data))).collect(), failed, waits })
     }
 
     fn ingest(&self, plan: &Plan) -> (Buckets, Ids) {
         let (mut buckets, mut failed, mut joined) = (Buckets::new(), Ids::new(), Vec::new());
         let (mut scratch, columns) = (Scratch::default(), &self.tables[0].columns);
         let mut groups = Groups::new(plan);
+        let (key, decoder) =
+            (self.copied.table.identity.key().unwrap_or(&[0]), self.copied.table.decoder.as_ref().unwrap());
+        let mut sorted_key = key.to_vec();
+        sorted_key.sort_by_key(|it| decoder.place_in_key(*it));
         let filed = |it: Output| {
             let (key, id, data) = (it.parameters.into(), it.object_id.into(), it.data.into());
             Filed { definition: it.definition, query: it.query, key, id, data }
@@ -147,7 +158,8 @@ impl<'a> Service<'a> {
                 table,
                 columns: columns.iter().map(|it| (&*it.name, star(&it.name))).collect(),
                 types: columns.iter().map(|it| (&it.class, it.modifier)).collect(),
-                key: vec![0],
+                key: key.to_vec(),
+                sorted_key: sorted_key.clone(),
                 ..View::default()
             };
             let bound = plan.bind_views(&[view], &[], &[], 0..plan.definitions().len());
@@ -155,18 +167,23 @@ impl<'a> Service<'a> {
                 continue;
             }
             for (row, nth) in rows.iter().skip(ids.start).zip(ids) {
-                let outcome =
-                    bound.evaluate(&self.copied.decode(row, plan), &mut scratch, |it| match it.is_joined {
+                let outcome = bound.evaluate_for_all_time(
+                    &self.copied.decode(row, plan),
+                    &[],
+                    &mut scratch,
+                    |_, it| match it.is_joined {
                         true if groups.add(&it) => {}
                         true => joined.push((nth, filed(it))),
                         false => file(&mut buckets, filed(it)),
-                    });
+                    },
+                );
                 if let (Err(_), Some(Ok(Field::Text(id)))) = (outcome, row.fields().next()) {
                     failed.insert(id.to_owned());
                 }
             }
         }
-        groups.finish(|it| joined.push((0, filed(it))));
+        // A row that cannot be sent only keeps its place from the others.
+        groups.finish(|it| joined.extend((it.data != UNKNOWN_ROW).then(|| (0, filed(it)))));
         place(plan, joined, &mut buckets);
         (buckets, failed)
     }

@@ -71,6 +71,7 @@ fn unknown(streamed: &RelationColumn) -> Column {
         base_type_name: None,
         collation: None,
         has_ascii_case: false,
+        has_full_case: false,
         ty: Type::Text,
         not_null: false,
         is_backfilled: false,

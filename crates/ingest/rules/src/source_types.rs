@@ -62,7 +62,7 @@ pub enum ColumnType {
     LooseText,
     /// Text whose collation ignores case, in a source where nearly all text does.
     FoldedText,
-    /// `char(n)`, with its length.
+    /// `char(n)`, with its length, or 0 if it has none.
     PaddedText(usize),
     Numeric,
     Uuid,
@@ -111,6 +111,8 @@ pub enum TypeModifier {
     Collated(Collation),
     /// Text in which only the letters of ASCII have a case.
     AsciiCase,
+    /// Text whose case changes by Unicode's special rules too, as `ß` does to `SS`.
+    FullCase,
     /// Postgres's `jsonb`, in which a scalar is its own first and last element.
     BinaryJson { has_ascii_case: bool },
     /// A row of fields. It is NULL if they all are, and not NULL if none is.
@@ -141,7 +143,40 @@ impl SourceTable {
     }
 }
 
+/// How a number's declaration makes the source treat it otherwise than others of its type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quirks {
+    /// As for `FLOAT(7,2)`, which equals whatever rounds to it.
+    pub is_compared_otherwise: bool,
+    /// As for `ZEROFILL`.
+    pub has_other_text: bool,
+}
+
+impl Quirks {
+    pub(crate) fn with(self, other: Self) -> Self {
+        Self {
+            is_compared_otherwise: self.is_compared_otherwise || other.is_compared_otherwise,
+            has_other_text: self.has_other_text || other.has_other_text,
+        }
+    }
+}
+
 impl SourceColumn {
+    /// For MySQL's. A part of the declaration that is not listed here may change anything.
+    pub(crate) fn quirks_of_a_number(&self) -> Quirks {
+        let mut words = self.type_name.split(' ');
+        let has_scale = words.next().is_some_and(|it| it.contains('('));
+        let is_real = (&self.class, self.modifier) == (&ColumnType::Float, TypeModifier::None);
+        let of_word = |word| match word {
+            "unsigned" => Quirks::default(),
+            "zerofill" => Quirks { has_other_text: true, ..Quirks::default() },
+            _ => Quirks { is_compared_otherwise: true, has_other_text: true },
+        };
+        words
+            .map(of_word)
+            .fold(Quirks { is_compared_otherwise: is_real && has_scale, ..Quirks::default() }, Quirks::with)
+    }
+
     /// Whether it is an exact number of MySQL's, whose whole part can have more digits than a real holds.
     pub(crate) fn is_wide_in_mysql(&self) -> bool {
         match (&self.class, self.modifier) {

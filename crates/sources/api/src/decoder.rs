@@ -23,6 +23,11 @@ pub trait RowDecoder: Any + Debug + Send + Sync {
         TypeModifier::None
     }
 
+    /// What a column of the key sorts by, if the key is not listed in the order of its index.
+    fn place_in_key(&self, _column: usize) -> usize {
+        0
+    }
+
     /// A whole row, as the rules take it. A column has no text if it is NULL, or if no query reads it. If any value has a
     /// stand-in, the row is followed by a second one, which conditions and keys read.
     fn row<'a>(&self, texts: &[Option<&'a str>], options: ValueOptions) -> Vec<Value<'a>> {

@@ -173,6 +173,10 @@ impl RowDecoder for Definition {
         self.columns[column].modifier()
     }
 
+    fn place_in_key(&self, column: usize) -> usize {
+        self.key.iter().position(|it| *it == column).unwrap_or(usize::MAX)
+    }
+
     fn is_streamed_exactly(&self, column: usize) -> bool {
         !self.columns[column].depends_on_session
     }

@@ -231,7 +231,13 @@ impl Type {
             Self::Decimal { .. } | Self::Float | Self::Double | Self::Year => ColumnType::Float,
             Self::Date => ColumnType::Date,
             Self::DateTime { .. } | Self::Timestamp { .. } => ColumnType::IsoTimestamp,
-            Self::Text { collation, .. } if collation.ends_with("_bin") => ColumnType::Text,
+            // The bytes of any other character set are not in the order of Unicode.
+            Self::Text { collation, .. }
+                if collation.ends_with("_bin")
+                    && ["utf", "ucs", "ascii"].iter().any(|it| collation.starts_with(it)) =>
+            {
+                ColumnType::Text
+            }
             Self::Text { collation, .. } if !collation.contains("_ci") => ColumnType::CollatedText,
             Self::Text { .. } => ColumnType::FoldedText,
             Self::Binary { .. } | Self::Blob | Self::Bit { .. } => ColumnType::Blob,

@@ -244,6 +244,9 @@ pub struct Table {
     /// Whether the key is only what all of its partitions log of an old row. Nothing makes that unique in the whole table.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_key_presumed: bool,
+    /// The numbers of the key's columns in its index's order, unless that is the table's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_order: Vec<i16>,
     /// Whether its own replica identity is FULL, in which case the stream does not say what its key is.
     #[serde(default)]
     pub logs_whole_rows: bool,
@@ -309,6 +312,9 @@ pub struct Column {
     /// Whether `lower` and `upper` leave the letters beyond ASCII as they are.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_ascii_case: bool,
+    /// Whether they follow Unicode's special cases.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_full_case: bool,
     pub ty: Type,
     #[serde(default)]
     pub not_null: bool,

@@ -195,6 +195,7 @@ impl FakeTable {
             base_type_name: None,
             collation: None,
             has_ascii_case: false,
+            has_full_case: false,
         };
         let (oid, name) = (self.oid, self.table_name());
         let attachment = String::new();
@@ -217,6 +218,7 @@ impl FakeTable {
                 ReplicaIdentity::Full { key: None }
             },
             is_key_presumed: false,
+            key_order: Vec::new(),
             logs_whole_rows: !self.has_key,
             primary_key: self.has_key.then_some(oid),
             filtered_by: None,

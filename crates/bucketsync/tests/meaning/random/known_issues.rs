@@ -366,11 +366,10 @@ async fn known_issue_a_decimal_in_an_array_is_computed_with_as_a_real_on_mongodb
     .await;
 }
 
-/// A node must look under the claim's number too, since a leader of release 0.4.1 files a member only under that.
 #[tokio::test]
 #[ignore = "needs MySQL"]
-async fn known_issue_a_denial_by_text_also_takes_a_member_with_a_fraction_on_mysql() {
-    on_mysql(r#"json | '{"k": 7.0}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | missing 1"#).await;
+async fn a_denial_by_text_spares_a_member_with_a_fraction_on_mysql() {
+    on_mysql(r#"json | '{"k": 7.0}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | none"#).await;
 }
 
 #[tokio::test]

@@ -13,7 +13,8 @@ const AS_BYTES: Option<&str> = Some("(CONVERT(A USING utf8mb4) COLLATE utf8mb4_0
 
 const FAMILIES: &[Family] = &[
     Family {
-        columns: "tiny tinyint; n int; big bigint; price decimal(10,2); rate decimal(30,20); single float; dual_ double",
+        columns: "tiny tinyint; n int; big bigint; price decimal(10,2); rate decimal(30,20); single float; dual_ double;
+            scaled float(7,2); filled int(4) zerofill",
         values: "0; 1; 2; -3; 7; 9; 100; 0.1; 0.2; 0.3; 2.5; 5; 0.7",
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
@@ -53,7 +54,8 @@ const FAMILIES: &[Family] = &[
         forms: OF_TEXT,
         measures: "length(A); char_length(A); char_length(A); position('b' IN A)",
         borrowed: "(T.doc ->> '$.n'); (T.meta ->> '$.n'); (T.doc ->> '$.n.k'); (T.doc ->> '$.n[0]'); CAST(T.id AS text); CAST(T.n AS text);
-            CAST(T.price AS text); CAST(T.day AS text); CAST(T.at AS text); CAST(T.dual_ AS text); T.level",
+            CAST(T.price AS text); CAST(T.day AS text); CAST(T.at AS text); CAST(T.dual_ AS text); T.level;
+            CAST(T.filled AS text); hex(T.hash); CASE WHEN T.id > 20 THEN 'a' ELSE 'Bb' END; CAST(T.doc ->> '$.n' AS text)",
         lists: "names",
         elements: "T.plain; T.bytes; 'b'; '7'",
         claims: r#""a"; "A"; "ab"; "b"; ""; "7"; "07"; "true""#,

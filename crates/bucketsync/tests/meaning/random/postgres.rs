@@ -48,7 +48,7 @@ const FAMILIES: &[Family] = &[
     },
     Family {
         columns: r#"bytes text COLLATE "C"; words text COLLATE "en-x-icu"; short varchar(9); plain text; owner text NOT NULL; code char(4);
-            mail citext; nick text COLLATE loose"#,
+            free bpchar; mail citext; nick text COLLATE loose"#,
         // Other letters have tests of their own.
         values: "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'abab'; '7'; '07'; '1'; 'true'",
         constants: r#"'a'; 'ab'; '7'; '1'; '1.0'; 'true'; 'null'; '"a"'; 'a%'; '_b'; 'low'; '{"k": 1}'; '2024-03-04'"#,
@@ -98,7 +98,7 @@ const FAMILIES: &[Family] = &[
     Family { columns: "blob bytea; hash bytea", values: "'a'; 'ab'; ''; '1'", forms: "(A || B); substring(A, 1, 1)", measures: "length(A)", ..FAMILY },
     Family { columns: "during numrange; within numrange", values: "'[1,5)'; '[1.0,5)'; '[10,20)'; 'empty'", forms: "(A * B)", measures: "lower(A); upper(A)", ..FAMILY },
     Family { columns: "list int[]; amounts numeric[]", values: "'{1,2}'; '{10}'; '{2}'; '{}'; '{7,NULL}'", forms: "(A || B)", ..FAMILY },
-    Family { columns: "tags text[]", values: "'{a,b}'; '{ab}'; '{7}'; '{}'; '{A,NULL}'", ..FAMILY },
+    Family { columns: "tags text[]", values: "'{a,b}'; '{ab}'; '{7}'; '{}'; '{A,NULL}'; '{{b,b},{7,a}}'", ..FAMILY },
     Family {
         columns: "doc jsonb; meta jsonb; raw json",
         values: r#"'{"n": 1}'; '{"n": 1.0}'; '{"n": "1"}'; '{"n": 7}'; '{"n": "7"}'; '{"n": 2.50}'; '{"n": null}'; '{}'; '{"n": true}';

@@ -156,12 +156,23 @@ pub struct Draw {
     null_claims: usize,
     odd_claims: usize,
     if_lacking: Option<Verdict>,
+    /// The columns of the table's key. Every other seed has two, which are not in the table's order.
+    key: &'static str,
 }
 
 impl Draw {
     pub fn new(dialect: &'static Dialect, seed: u64) -> Self {
         let random = StdRng::seed_from_u64(seed);
-        Self { random, dialect, claims: JsonObject::new(), null_claims: 0, odd_claims: 0, if_lacking: None }
+        let key = if seed.is_multiple_of(2) { "shelf, id" } else { "id" };
+        Self {
+            random,
+            dialect,
+            claims: JsonObject::new(),
+            null_claims: 0,
+            odd_claims: 0,
+            if_lacking: None,
+            key,
+        }
     }
 
     /// The statements that create and fill the table.
@@ -174,11 +185,12 @@ impl Draw {
                 let is_null = !column.contains("NOT NULL") && self.one_in(8);
                 if is_null { "NULL" } else { self.pick(family.values) }
             };
-            format!("({id}, {})", all.iter().map(&mut value).join(", "))
+            format!("({id}, {}, {})", all.iter().map(&mut value).join(", "), id % 4)
         });
         let (columns, rows) = (all.iter().map(|it| it.0).join(", "), rows.join(", "));
         format!(
-            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, {columns}); INSERT INTO t VALUES {rows}"
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int, {columns}, shelf int, PRIMARY KEY ({})); INSERT INTO t VALUES {rows}",
+            self.key
         )
     }
 
@@ -307,7 +319,8 @@ impl Draw {
         let place = format!("row_number() OVER (PARTITION BY B ORDER BY C {direction}");
         let ours = format!("SELECT t.id FROM t WHERE A QUALIFY {place}) <= {limit}");
         let source = format!(
-            "SELECT id FROM (SELECT t.id, {place}, t.id) AS place FROM t WHERE A) q WHERE place <= {limit}"
+            "SELECT id FROM (SELECT t.id, {place}, {}) AS place FROM t WHERE A) q WHERE place <= {limit}",
+            self.key
         );
         Sql::spelt(&ours, &source).with(&[&filter, &group, &order])
     }

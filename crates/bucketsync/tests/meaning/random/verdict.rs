@@ -39,6 +39,8 @@ pub enum Excuse {
     Unordered,
     /// An expression failed on the row, or on a row that the query looks up, and `status` names that row.
     NamedByStatus,
+    /// Such a row leaves its group in doubt, so the tablet is sent nothing.
+    Waits,
 }
 
 /// What the source is asked.
@@ -199,10 +201,12 @@ async fn compare<S: Source>(
     let Some(exact) = source.ask(&question.exact).await else {
         return (Verdict::Unanswered, "the source has no answer".into());
     };
-    // A row that fails leaves its group, so another takes its place and the totals lack it.
-    let is_grouped = ["QUALIFY", "GROUP BY"].iter().any(|it| case.request.query.contains(it));
-    if is_grouped && !served.failed.is_empty() {
-        return (Verdict::Excused(Excuse::NamedByStatus), String::new());
+    if served.waits {
+        let is_excused = !served.failed.is_empty() && !case.is_everyday;
+        return (
+            if is_excused { Verdict::Excused(Excuse::Waits) } else { Verdict::Differs },
+            "the tablet waits".into(),
+        );
     }
     let extra = served.rows.keys().filter(|id| !exact.contains_key(*id)).join(" ");
     if !extra.is_empty() {
@@ -269,7 +273,8 @@ fn is_same(ours: &Json, theirs: Option<&str>) -> bool {
         }
         ("t" | "true", ..) if ours.is_number() => text == "1",
         ("f" | "false", ..) if ours.is_number() => text == "0",
-        (_, Ok(_), Ok(_)) => false,
+        // MySQL prints a `ZEROFILL` number with its zeros.
+        (_, Ok(a), Ok(b)) => ours.is_number() && a == b,
         _ => text.parse().ok().zip(theirs.parse().ok()).is_some_and(|(a, b)| is_near(a, b)),
     }
 }

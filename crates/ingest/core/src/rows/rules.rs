@@ -480,6 +480,11 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             columns: columns.collect(),
             types: types.clone(),
             key: key.clone(),
+            sorted_key: key
+                .iter()
+                .copied()
+                .sorted_by_key(|&it| table.decoder.as_ref().map(|of| of.place_in_key(it)))
+                .collect(),
             id_columns: Vec::new(),
             has_synced_keys: false,
             named_by: match nth {

@@ -318,7 +318,7 @@ impl<'a> Builder<'a> {
     fn stream(&mut self, with: &NamedQueries, queries: &[Sql], report: &mut Report) -> Vec<Split> {
         let with = [with, &self.config.with];
         check_named_queries(self.config, &with, report);
-        let mut routes: IndexMap<Route, Origin> = IndexMap::new();
+        let mut routes: IndexMap<Route, (Origin, bool)> = IndexMap::new();
         let mut reached: IndexMap<String, (Selection, BTreeSet<usize>)> = IndexMap::new();
         // Where each selection is given last.
         let mut last = BTreeMap::new();
@@ -332,7 +332,7 @@ impl<'a> Builder<'a> {
                 |query, mut branch, report| {
                     let output = Output::of(query, report)?;
                     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
-                    part.merge_keys(&mut branch);
+                    let has_merged_keys = part.merge_keys(&mut branch);
                     let cases = self.cases(query, &output.selection(&part, query), &part, &branch);
                     let could_keep = cases.is_some();
                     let whole = || vec![Case { output: part, branch, anti_joins: Vec::new() }];
@@ -350,7 +350,7 @@ impl<'a> Builder<'a> {
                             selection.order = order;
                         }
                         last.insert(selection.order, order);
-                        route.or_insert_with(|| origin(sql, report));
+                        route.or_insert_with(|| (origin(sql, report), false)).1 |= has_merged_keys;
                     }
                     Ok(())
                 },
@@ -373,9 +373,16 @@ impl<'a> Builder<'a> {
             for (query, order) in last.into_iter().enumerate() {
                 self.shared.repeats.displace(definition, query, order);
             }
-            for (route, origin) in reached_by {
+            for (route, &(ref origin, has_merged_keys)) in reached_by {
                 let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
-                self.grants.push(Grant { definition, priority, route, origin, is_split_off: false });
+                self.grants.push(Grant {
+                    definition,
+                    priority,
+                    route,
+                    origin,
+                    has_merged_keys,
+                    is_split_off: false,
+                });
             }
         }
         split
@@ -451,6 +458,7 @@ impl<'a> Builder<'a> {
                 priority: priority.unwrap_or(self.entry.priority),
                 route,
                 origin,
+                has_merged_keys: false,
                 is_split_off: false,
             }));
         }
@@ -463,6 +471,7 @@ impl<'a> Builder<'a> {
         Stream {
             line: report.place(&self.entry.span).line,
             is_default,
+            is_bucket_definition: !matches!(self.entry.body, Body::Stream { .. }),
             grants: self.grants,
             connection_inputs: self.connection_inputs.into_iter().collect(),
             default_values: subscription_inputs.iter().map(|input| input.evaluate(|_| "{}")).collect(),

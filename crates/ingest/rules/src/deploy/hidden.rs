@@ -204,6 +204,7 @@ impl Plan {
                 query.shares_a_table_with(lookup)
                     && query.treatment(lookup, value) < Treatment::LeftOut
                     && query.hops.is_empty()
+                    && query.grouping.is_none()
                     && query.filters.iter().all(|it| lookup.filters.contains(it))
                     && query
                         .keys

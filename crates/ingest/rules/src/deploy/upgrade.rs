@@ -173,6 +173,11 @@ impl Plan {
             || (definition.selections.iter())
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
             || self.lookalikes(definition) != earlier.lookalikes(definition)
+            || self.fit.has_simple_case != earlier.fit.has_simple_case
+                && (definition.changes_case() || definition.denies())
+            || self.fit.denies_by_text
+                && !earlier.fit.denies_by_text
+                && definition.selections.iter().any(Selection::denies_by_a_member)
             || self.spellings(definition) != earlier.spellings(definition)
             || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bucketsync_model::Fit;
 use indexmap::IndexSet;
 
 use super::accepted::Accepted;
@@ -49,8 +50,8 @@ pub struct Report<'a> {
     pub is_stored: bool,
     /// Whether PowerSync Service has nothing like the queries under review, and so cannot differ in them.
     pub is_beyond_powersync: bool,
-    /// As in the plan's fit.
-    pub follows_collations: bool,
+    /// That of the plan under review.
+    pub fit: Fit,
     pub reads_clock: bool,
     /// Whether NULL has the source's meaning only by default.
     pub warns_of_nulls: bool,
@@ -72,7 +73,7 @@ impl<'a> Report<'a> {
             text,
             is_stored: false,
             is_beyond_powersync: false,
-            follows_collations: false,
+            fit: Fit::default(),
             reads_clock: false,
             warns_of_nulls: false,
             optional_fields: Accepted::under("optional-fields:", text),

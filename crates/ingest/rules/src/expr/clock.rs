@@ -305,7 +305,12 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
         match expr {
             Expr::Call(function, arguments) if function.gives_time() => self.make_chain(*function, arguments),
             _ => {
-                let text = text::of(self.value(expr)?);
+                let value = self.value(expr)?;
+                // The digits of 20990101 would pass for a date.
+                if matches!(value, Value::Integer(_) | Value::Real(_)) {
+                    Err("a number is no time; for seconds since 1970, write `to_timestamp(…)`")?;
+                }
+                let text = text::of(value);
                 let impossible = |start| Chain { is_impossible: true, ..Chain::at(start) };
                 Ok(Time::parse(&text)
                     .map(Chain::at)

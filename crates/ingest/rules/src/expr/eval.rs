@@ -97,6 +97,8 @@ fn call<'a, Leaf>(
         Function::MarkedLookalike => arguments[0]
             .eval_at(clock, read)
             .map(|it| if bson::shape_of(&it).is_some() { Tagged::put(Tag::Lookalike, it) } else { it }),
+        Function::NoLookalike => arguments[0].eval_at(clock, read),
+        Function::NumberOfUser => Ok(Value::Null),
         Function::Untagged => arguments[0].eval_at(clock, read).map(Tagged::remove),
         Function::TextOfElement => Ok(match arguments[0].eval_at(clock, read)? {
             Value::Null => Value::Null,
@@ -396,6 +398,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         }
         F::CastBlob => Value::Blob(text::bytes(a)),
         F::Concat => Value::Text(text::of(a) + text::of(b.unwrap_or_default())),
+        F::Upper | F::Lower if b.is_some() => {
+            Value::Text(text::in_simple_case(function, &text::of(a)).into())
+        }
         F::Upper => Value::Text(text::of(a).to_uppercase().into()),
         F::Lower => Value::Text(text::of(a).to_lowercase().into()),
         F::AsciiUpper => Value::Text(text::of(a).to_ascii_uppercase().into()),
@@ -417,6 +422,11 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         }
         F::Overlaps if let Some(Value::Integer(code)) = c => boolean(collation::overlap([&a, second], code)?),
         F::Overlaps => boolean(overlaps([&a, second])?),
+        F::Flat => json::flat(a)?,
+        F::OnlyFlat if json::has_dimensions(&a) => {
+            return Err("an array of several dimensions is compared with a claim or another row");
+        }
+        F::OnlyFlat => a,
         F::JsonArray => json::require_array(a)?,
         F::JsonOfNumber if matches!(a, Value::Integer(_) | Value::Real(_)) => Value::Text(text::of(a)),
         F::JsonOfNumber => a,

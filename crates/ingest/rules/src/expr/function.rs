@@ -73,6 +73,10 @@ functions! {
     JsonOfNumber = "json_of_number", Syntax;
     /// Its argument, with the text 'null' for each JSON null that `json_each` would give.
     LegacyJsonNulls = "legacy_nulls", Syntax;
+    /// An array with the elements of all its dimensions in one.
+    Flat = "flat", Syntax;
+    /// Its argument. It fails for an array that has several dimensions.
+    OnlyFlat = "only_flat", Syntax;
     /// The rows of `json_each`, as an array of `[key, value]`.
     JsonEntries = "json_entries", Syntax;
     /// Once a table is bound, these may have [flags](Extract::with) as a third argument.
@@ -174,6 +178,10 @@ functions! {
     Untagged = "untagged", Syntax;
     /// A key, which is marked if it is a [lookalike](bucketsync_model::Tag::Lookalike).
     MarkedLookalike = "marked_lookalike", Syntax;
+    /// A key that stands only for the type which it spells, and not for a lookalike too.
+    NoLookalike = "no_lookalike", Syntax;
+    /// Stands for the user's id if the token has a number there, and is otherwise NULL.
+    NumberOfUser = "number_of_user", Syntax;
     /// The text of an array's element, which may be a boolean with its tag.
     TextOfElement = "text_of_element", Syntax;
     /// Its argument without its tag. It fails for a boolean.
@@ -252,6 +260,7 @@ functions! {
     JsonKeys = "json_keys", Named(1..=1);
     JsonValid = "json_valid", Named(1..=1);
     Length = "length", Named(1..=1);
+    /// With a second argument, which a plan's fit adds, it has no special cases. The same goes for `upper`.
     Lower = "lower", Named(1..=1);
     Ltrim = "ltrim", Named(1..=2);
     Nullif = "nullif", Named(2..=2);
@@ -309,6 +318,21 @@ impl Function {
     pub fn compares(self) -> bool {
         self.is_comparison()
             || matches!(self, Self::InList | Self::InJson | Self::Overlaps | Self::Like | Self::Nullif)
+    }
+
+    /// Whether it gives true or false, or else NULL.
+    pub fn is_test(self) -> bool {
+        !self.chooses() && (self.compares() || self.tests_argument(0, 1))
+    }
+
+    /// Whether it gives one of its arguments, or else NULL.
+    pub fn chooses(self) -> bool {
+        matches!(self, Self::Case | Self::Coalesce | Self::Nullif)
+    }
+
+    /// Whether that may be this one, of `count` in all.
+    pub fn may_choose(self, nth: usize, count: usize) -> bool {
+        self.chooses() && !self.tests_argument(nth, count) && (self != Self::Nullif || nth == 0)
     }
 
     /// Whether its first argument is a comparison, an extraction or arithmetic, of which it only changes the meaning.

@@ -191,6 +191,20 @@ pub fn each_element<'a>(value: &'a Value, mut visit: impl FnMut(Value<'a>)) -> R
     if opens_with(json, '[') || opens_with(json, '{') { outcome } else { to_value(json).map(visit) }
 }
 
+/// Postgres gives all the elements of an array one shape.
+pub fn has_dimensions(array: &Value) -> bool {
+    matches!(array, Value::Text(json) if json.starts_with("[["))
+}
+
+pub fn flat(mut array: Value<'_>) -> Outcome<'_> {
+    while let (true, Value::Text(json)) = (has_dimensions(&array), &array) {
+        let mut rows = Vec::new();
+        children(json, |_, row| rows.extend(row.strip_prefix('[').and_then(|it| it.strip_suffix(']'))))?;
+        array = Value::Text(format!("[{}]", rows.join(",")).into());
+    }
+    Ok(array)
+}
+
 /// Visits each of the [`elements`] but NULL, as text that is equal exactly when the values are.
 pub fn each_element_key(value: &Value, mut visit: impl FnMut(&str)) -> Result<(), Failure> {
     let mut key = String::new();
@@ -293,6 +307,8 @@ pub struct Extract {
     pub keeps_null: bool,
     /// `->>` gives true and false with their tag.
     pub keeps_boolean: bool,
+    /// A selector that starts with `$` is a key like any other.
+    pub is_no_path: bool,
 }
 
 impl Extract {
@@ -302,6 +318,7 @@ impl Extract {
     pub const KEY_ONLY: i64 = 8;
     pub const KEEPS_NULL: i64 = 16;
     pub const KEEPS_BOOLEAN: i64 = 32;
+    pub const NO_PATH: i64 = 64;
 
     /// With the flags above, which an extraction may have as its third argument.
     pub fn with(self, flags: Option<&Value>) -> Self {
@@ -314,6 +331,7 @@ impl Extract {
             is_key_only: has(Self::KEY_ONLY),
             keeps_null: has(Self::KEEPS_NULL),
             keeps_boolean: has(Self::KEEPS_BOOLEAN),
+            is_no_path: has(Self::NO_PATH),
             ..self
         }
     }
@@ -385,6 +403,7 @@ fn extract_from<'a>(
     let name = text::of(selector.borrowed());
     match selector {
         Value::Integer(index) => descend(Step::Index(*index))?,
+        _ if how.is_no_path && name.starts_with('$') => descend(Step::Key(&name))?,
         _ if *name == *"$" && !is_valid(json) => return Err(MALFORMED),
         _ if let Some(path) = name.strip_prefix('$') => walk_path(path, descend)?,
         _ if how.legacy => name.split('.').map(Step::Key).try_for_each(descend)?,

@@ -41,6 +41,7 @@ pub use polarity::Polarity;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
 pub use spelling::Spelling;
+pub use text::in_simple_case;
 pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_integer, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.
@@ -128,22 +129,20 @@ impl<Leaf> Expr<Leaf> {
 
     /// Whether `test` holds for a value that it can give, through `CASE`, `coalesce` and `nullif`.
     pub fn any_choice(&self, test: &impl Fn(&Self) -> bool) -> bool {
-        match self {
-            _ if let Some(value) = self.first_of_nullif() => value.any_choice(test),
-            Self::Call(function @ (Function::Case | Function::Coalesce), all) => {
-                let mut each = all.iter().enumerate();
-                each.any(|(nth, it)| !function.tests_argument(nth, all.len()) && it.any_choice(test))
-            }
+        match self.unwrapped() {
+            Self::Call(function, all) if function.chooses() => all
+                .iter()
+                .enumerate()
+                .any(|(nth, it)| function.may_choose(nth, all.len()) && it.any_choice(test)),
             _ => test(self),
         }
     }
 
-    /// What a `nullif` gives unless it gives NULL. It compares, so it may be wrapped as a comparison is.
-    pub fn first_of_nullif(&self) -> Option<&Self> {
+    /// The call that the query has, within any that only [change its meaning](Function::wraps_a_comparison).
+    pub fn unwrapped(&self) -> &Self {
         match self {
-            Self::Call(Function::Nullif, sides) => sides.first(),
-            Self::Call(function, wrapped) if function.wraps_a_comparison() => wrapped[0].first_of_nullif(),
-            _ => None,
+            Self::Call(function, wrapped) if function.wraps_a_comparison() => wrapped[0].unwrapped(),
+            _ => self,
         }
     }
 
@@ -225,6 +224,15 @@ impl<Leaf> Expr<Leaf> {
         Self::Call(function, arguments)
     }
 
+    /// Has `lower` and `upper` change each letter by itself, into one other.
+    pub fn simplify_case(&mut self) {
+        let Self::Call(function, arguments) = self else { return };
+        arguments.iter_mut().for_each(Self::simplify_case);
+        if matches!(function, Function::Lower | Function::Upper) && arguments.len() == 1 {
+            arguments.push(Self::integer(1));
+        }
+    }
+
     pub fn extracts_json(&self) -> bool {
         matches!(self, Self::Call(function, arguments)
             if function.extraction().is_some() || arguments.iter().any(Self::extracts_json))
@@ -269,6 +277,9 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 | Function::ByBsonTypes
                 | Function::Tagged
                 | Function::Untagged
+                | Function::MarkedLookalike
+                | Function::NoLookalike
+                | Function::NumberOfUser
                 | Function::TextOfElement
                 | Function::NoBoolean
                 | Function::TaggedByShape,
@@ -282,7 +293,11 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
             }
             Self::Call(function, arguments) => {
                 let (name, notation) = function.spelling();
-                let arguments = if function.extraction().is_some() { &arguments[..2] } else { arguments };
+                let arguments = match function {
+                    _ if function.extraction().is_some() => &arguments[..2],
+                    Function::Lower | Function::Upper => &arguments[..1],
+                    _ => arguments,
+                };
                 let infix = notation == Notation::Infix && arguments.len() > 1;
                 write!(f, "{}(", if infix { "" } else { name })?;
                 for (nth, argument) in arguments.iter().enumerate() {

@@ -217,3 +217,15 @@ pub fn id_of_key(parts: &[Value]) -> Value<'static> {
     }
     Value::Text(id.into())
 }
+
+/// `lower` or `upper` without Unicode's special cases, which change one letter into several, or heed its neighbours.
+pub fn in_simple_case(case: super::Function, text: &str) -> String {
+    let shifted = |letter: char, by: u32| char::from_u32(u32::from(letter) + by).unwrap_or(letter);
+    let change = |letter: char| match letter {
+        _ if case == super::Function::Lower => letter.to_lowercase().next().unwrap_or(letter),
+        'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ' => shifted(letter, 8),
+        'ᾳ' | 'ῃ' | 'ῳ' => shifted(letter, 9),
+        _ => itertools::Itertools::exactly_one(letter.to_uppercase()).unwrap_or(letter),
+    };
+    text.chars().map(change).collect()
+}

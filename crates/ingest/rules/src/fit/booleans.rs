@@ -7,7 +7,7 @@ use bucketsync_model::{Tag, Tagged};
 
 use crate::expr::json::Extract;
 use crate::expr::{Expr, Function as F, Polarity};
-use crate::leaves::Field;
+use crate::leaves::{Document, Field};
 use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step, routed_mut};
 use crate::typing::with_flag;
 
@@ -30,6 +30,32 @@ impl Plan {
                 }
             }
         }
+        self.order_by_number_of_user();
+    }
+
+    /// Queries read the user's id as text, which has no order beside a document's number. A `sub` that is a number has.
+    fn order_by_number_of_user(&mut self) {
+        let Some(id) = self.inputs.iter().position(|it| it.value.is_member_named(&Document::Claims, "sub"))
+        else {
+            return;
+        };
+        let (text, number) = (tagged(Tag::Spelt, Expr::Leaf(Slot::Connection(id))), self.inputs.len());
+        let as_number = Expr::Leaf(Slot::Connection(number));
+        self.change_routes(|route| route.own_values().for_each(|it| order_by_number(it, &text, &as_number)));
+        let mut is_read = false;
+        for stream in routed_mut(&mut self.streams, &mut self.tenants) {
+            if stream
+                .grants
+                .iter()
+                .flat_map(|it| it.route.values())
+                .any(|it| it.any_part(&|it| *it == as_number))
+            {
+                stream.connection_inputs.push(number);
+                is_read = true;
+            }
+        }
+        let value = Expr::Call(F::NumberOfUser, vec![self.inputs[id].value.clone()]);
+        self.inputs.extend(is_read.then_some(Input { value, is_expanded: false }));
     }
 }
 
@@ -128,9 +154,7 @@ pub(crate) fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
 /// The outcome of a test is a boolean too.
 fn as_key<Leaf: Clone>(value: &mut Expr<Leaf>) {
     keep_booleans(value);
-    if value.first_of_nullif().is_none()
-        && matches!(value, Expr::Call(it, _) if it.compares() || it.wraps_a_comparison() || *it == F::CastBoolean || *it != F::Case && it.tests_argument(0, 1))
-    {
+    if matches!(value.unwrapped(), Expr::Call(it, _) if it.is_test() || *it == F::CastBoolean) {
         *value = tagged(Tag::Boolean, value.clone());
     }
 }
@@ -163,4 +187,16 @@ fn compare_by_types(test: &mut Expr<Slot>, polarity: Polarity, is_a_field: &impl
             compare_by_types(&mut arguments[nth], polarity, is_a_field);
         }
     }
+}
+
+fn order_by_number(test: &mut Expr<Slot>, text: &Expr<Slot>, number: &Expr<Slot>) {
+    let Expr::Call(function, sides) = test else { return };
+    let is_order = matches!(function, F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual);
+    let Some(nth) = sides.iter().position(|it| is_order && it == text) else {
+        return sides.iter_mut().for_each(|it| order_by_number(it, text, number));
+    };
+    let kind = Expr::Call(F::Typeof, vec![sides[1 - nth].clone()]);
+    let is_a_number = Expr::Call(F::InList, vec![kind, Expr::text("integer"), Expr::text("real")]);
+    sides[nth] =
+        Expr::Call(F::Coalesce, vec![Expr::Call(F::Case, vec![is_a_number, number.clone()]), text.clone()]);
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bucketsync_model::{Collations, Fingerprint};
+use bucketsync_model::{Collations, Fingerprint, Value};
 
 use super::lookalikes::{Name, name};
 use crate::diagnostic::Place;
@@ -122,6 +122,14 @@ impl Plan {
         };
         let values = self.granting_selections().flat_map(matched);
         let mut rules = HashMap::<Name, Rule>::from_iter(values.map(|it| (name(it), rule_of(it))));
+        // A choice among constants takes the collation of the other row's text.
+        for (result, key) in self.matched_by_nodes() {
+            if rule_of(key).is_none()
+                && key.1.any_choice(&|it| matches!(it.as_literal(), Some(Value::Text(_))))
+            {
+                rules.entry(name(key)).and_modify(|it| *it = both(*it, rule_of(result)));
+            }
+        }
         // The two sides of a join at ingest are spelt alike, even if only one of them has a collation.
         let pairs = Vec::from_iter(self.matched_at_ingest().into_iter().map(|it| [name(it[0]), name(it[1])]));
         let of = |rules: &HashMap<Name, Rule>, pair: &[Name; 2]| {
@@ -182,7 +190,13 @@ impl Plan {
         for stream in routed_mut(&mut self.streams, &mut self.tenants) {
             for grant in &mut stream.grants {
                 let spellings = &self.definitions[grant.definition].selections[0].spellings.parameters;
-                let given = grant.route.parameters.iter().cloned().zip(spellings.iter().copied());
+                let given = grant
+                    .route
+                    .parameters
+                    .iter()
+                    .filter(|_| grant.has_merged_keys)
+                    .cloned()
+                    .zip(spellings.iter().copied());
                 let given = Vec::from_iter(given.filter_map(|(value, spelling)| Some((value, spelling?))));
                 Tests { definitions: &self.definitions, arguments: &[], given: &given }
                     .spell(&mut grant.route);

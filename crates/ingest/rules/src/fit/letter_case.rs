@@ -9,9 +9,11 @@ use bucketsync_model::Value;
 
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::expr::{Expr, Function};
-use crate::leaves::Field;
+use crate::leaves::{Document, Field};
+use crate::parse::query::Form;
 use crate::plan::{Definition, Fault, Plan, Slot, Step, Stream, routed_mut};
-use crate::source_types::SourceTable;
+use crate::source_types::{SourceTable, TypeModifier};
+use crate::typing::Database;
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
 const NAMES: [Field; 3] = [Field::Schema, Field::TableName, Field::TableSuffix];
@@ -188,12 +190,29 @@ impl Plan {
         inputs.any(|it| changes_case(&it.value)) || on_routes.any(changes_case)
     }
 
+    /// Whether it changes a case, and its tables' text has none of Unicode's special cases.
+    pub(crate) fn should_have_simple_case(&self, tables: &[SourceTable]) -> bool {
+        let texts = || tables.iter().flat_map(|it| &it.columns).filter(|it| it.class.is_collatable());
+        let has_simple_case = tables.iter().any(|it| Database::of_table(it) == Database::MySql)
+            || texts().any(|it| !it.modifier.has_ascii_case())
+                && texts().all(|it| it.modifier != TypeModifier::FullCase);
+        let mut notes = self.queries.all().flatten().flat_map(|it| &it.query.notes);
+        has_simple_case
+            && (self.nodes_change_case()
+                || self.definitions.iter().any(Definition::changes_case)
+                || notes.any(|it| it.0 == Form::SpecialCase))
+    }
+
     pub(crate) fn keep_nodes_to_ascii(&mut self) {
-        self.inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
+        self.change_nodes(keep_to_ascii, keep_to_ascii);
+    }
+
+    pub(crate) fn change_nodes(&mut self, of_input: fn(&mut Expr<Document>), on_route: fn(&mut Expr<Slot>)) {
+        self.inputs.iter_mut().for_each(|it| of_input(&mut it.value));
         for stream in routed_mut(&mut self.streams, &mut self.tenants) {
-            stream.subscription_inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
+            stream.subscription_inputs.iter_mut().for_each(|it| of_input(&mut it.value));
         }
-        self.change_routes(|it| it.own_values().for_each(keep_to_ascii));
+        self.change_routes(|it| it.own_values().for_each(on_route));
     }
 
     /// Whether a query that the two definitions share may give other keys under the collation C than it does in `earlier`.
@@ -268,6 +287,10 @@ fn knows_all_letters<Leaf>(value: &Expr<Leaf>, case: Function) -> bool {
 }
 
 impl Definition {
+    pub(crate) fn changes_case(&self) -> bool {
+        self.selections.iter().flat_map(|it| it.values()).any(changes_case)
+    }
+
     fn matched(&self) -> impl Iterator<Item = &Expr<Field>> {
         self.selections.iter().flat_map(|it| it.keys.iter().chain(it.results()).chain(&it.expansions))
     }

@@ -7,12 +7,13 @@
 use std::collections::HashSet;
 
 use super::booleans::is_uncast;
+use super::stand_ins::{StandIn, stand_ins, with_one_type};
 use crate::diagnostic::Place;
 use crate::expr::Expr;
 use crate::leaves::Field;
 use crate::plan::joins::Computed;
 use crate::plan::selection::{Lookalikes, Selection};
-use crate::plan::{Plan, Route, Slot, Step};
+use crate::plan::{Plan, Route, Slot, Step, routed_mut};
 
 /// A value is spelt alike wherever its table has it, since ingest compares a share's key with its reverse's result.
 pub(super) type Name = (String, Expr<Field>);
@@ -48,7 +49,14 @@ impl Plan {
                     .collect()
             });
         let marked = HashSet::<Name>::from_iter(self.matched_fields().into_iter().chain(results).map(name));
-        let is_marked = |value: &Computed| self.has_bson_type(*value) && marked.contains(&name(*value));
+        // A group is whole only within one bucket, so a key that no other document meets keeps one for both types.
+        let matched = self.matched_fields();
+        let keeps_one_bucket = |(of, value): Computed| {
+            of.grouping.is_some() && !matched.iter().any(|it| std::ptr::eq(it.1, value))
+        };
+        let is_marked = |value: &Computed| {
+            self.has_bson_type(*value) && marked.contains(&name(*value)) && !keeps_one_bucket(*value)
+        };
         let shared = (0..self.definitions.len()).flat_map(|it| self.values_by_parameter(it));
         let beside_marked =
             self.matched_at_ingest().into_iter().chain(shared).filter(|it| it.iter().any(is_marked));
@@ -60,7 +68,12 @@ impl Plan {
             );
             Vec::from_iter(self.definitions[definition].selections.iter().map(|of| {
                 let values = || of.keys.iter().chain(of.results()).map(|it| (of, it)).enumerate();
-                let is_in_both = |it: &Computed| !is_marked(it) && !of.denies && in_both.contains(&name(*it));
+                let is_in_both = |it: &Computed| {
+                    !is_marked(it)
+                        && !of.denies
+                        && !(self.has_bson_type(*it) && keeps_one_bucket(*it))
+                        && in_both.contains(&name(*it))
+                };
                 Lookalikes {
                     marked: values().filter(|it| is_marked(&it.1)).map(|it| it.0).collect(),
                     in_both_spellings: values().filter(|it| is_in_both(&it.1)).map(|it| it.0).collect(),
@@ -72,6 +85,10 @@ impl Plan {
         for (selection, own) in self.definitions.iter_mut().flat_map(|it| &mut it.selections).zip(all) {
             selection.lookalikes = own;
         }
+        for stream in routed_mut(&mut self.streams, &mut self.tenants) {
+            let grants = std::mem::take(&mut stream.grants).into_iter();
+            stream.grants = grants.flat_map(|it| with_one_type(it, &self.definitions)).collect();
+        }
     }
 
     /// The keys and results that are matched with another document's, where both have their BSON types.
@@ -79,18 +96,57 @@ impl Plan {
         let at_ingest =
             self.matched_at_ingest().into_iter().filter(|pair| pair.iter().all(|it| self.has_bson_type(*it)));
         let mut fields = Vec::from_iter(at_ingest.flatten());
-        for (route, ends_in) in self.granting_routes() {
-            let lookups = route.steps.iter().filter_map(|step| match step {
-                Step::Lookup { definition, key } => Some((*definition, key)),
-                _ => None,
-            });
-            for (definition, key) in lookups.chain(ends_in.map(|it| (it, &route.parameters))) {
-                let met = key.iter().zip(self.values_by_parameter(definition));
-                let met = met.filter(|(value, _)| self.may_give_a_field(route, value)).flat_map(|it| it.1);
-                fields.extend(met.filter(|it| self.has_bson_type(*it)));
+        for (route, definition, key) in self.keys_on_routes() {
+            let met = key.iter().zip(self.values_by_parameter(definition));
+            let met = met.filter(|(value, _)| self.may_give_a_field(route, value)).flat_map(|it| it.1);
+            fields.extend(met.filter(|it| self.has_bson_type(*it)));
+        }
+        for grant in self.routed().flat_map(|it| &it.grants) {
+            for StandIn { parameter, keys, of_tree } in stand_ins(grant) {
+                let typed = |definition, nth| {
+                    let values =
+                        self.values_by_parameter(definition).into_iter().nth(nth).into_iter().flatten();
+                    Vec::from_iter(values.filter(|it| self.has_bson_type(*it)))
+                };
+                let own = typed(grant.definition, parameter);
+                let others = Vec::from_iter(keys.iter().flat_map(|it| typed(it.definition, it.part)));
+                if !own.is_empty() && (of_tree.is_some() || !others.is_empty()) {
+                    fields.extend(own.into_iter().chain(others));
+                }
             }
         }
         fields
+    }
+
+    /// Each lookup's result that a node makes a key of, with a value that has that key.
+    pub(super) fn matched_by_nodes(&self) -> Vec<(Computed<'_>, Computed<'_>)> {
+        let mut pairs = Vec::new();
+        for (route, definition, key) in self.keys_on_routes() {
+            for (value, met) in key.iter().zip(self.values_by_parameter(definition)) {
+                value.visit_leaves(&mut |slot| {
+                    if let Slot::Produced { step, column } = *slot
+                        && let Step::Lookup { definition, .. } = route.steps[step]
+                        && let lookup = &self.definitions[definition].selections[0]
+                        && let Some(result) = lookup.results().get(column)
+                    {
+                        pairs.extend(met.iter().map(|it| ((lookup, result), *it)));
+                    }
+                });
+            }
+        }
+        pairs
+    }
+
+    /// Those of lookups and of buckets, each with its route and its definition.
+    fn keys_on_routes(&self) -> Vec<(&Route, usize, &[Expr<Slot>])> {
+        let each = self.granting_routes().into_iter().flat_map(|(route, ends_in)| {
+            let lookups = route.steps.iter().filter_map(move |step| match step {
+                Step::Lookup { definition, key } => Some((route, *definition, &key[..])),
+                _ => None,
+            });
+            lookups.chain(ends_in.map(|it| (route, it, &route.parameters[..])))
+        });
+        each.collect()
     }
 
     fn may_give_a_field(&self, route: &Route, value: &Expr<Slot>) -> bool {

@@ -17,7 +17,7 @@ impl Plan {
                 Expr::Leaf(Field::Column(name)) => {
                     table.column(name).is_some_and(|it| Type::of_column(it, database).sql.is_number())
                 }
-                Expr::Call(function, _) => function.gives_number() || function.compares(),
+                Expr::Call(function, _) => function.gives_number() || function.is_test(),
                 _ => false,
             };
             let mut matched = selection.keys.iter().chain(selection.results());

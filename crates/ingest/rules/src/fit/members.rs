@@ -47,6 +47,19 @@ impl Selection {
         if self.role == Some(Role::Denial) { self.results() } else { &self.keys }
     }
 
+    /// `requested_keys` are its definition's [`Plan::keys_that_only_requests_meet`].
+    pub(crate) fn meets_only_requests(&self, value: &Expr<Field>, requested_keys: &[bool]) -> bool {
+        let keys = self.looked_up();
+        let count = |values: &[Expr<Field>]| values.iter().filter(|it| *it == value).count();
+        keys.contains(value)
+            && count(keys) == count(&self.keys) + count(self.results())
+            && keys.iter().enumerate().all(|(nth, it)| it != value || requested_keys.get(nth) == Some(&true))
+    }
+
+    pub(crate) fn denies_by_a_member(&self) -> bool {
+        self.denies && self.looked_up().iter().any(is_member)
+    }
+
     pub(crate) fn matches_a_member(&self) -> bool {
         !self.denies && self.keys.iter().chain(self.results()).any(is_member)
     }
@@ -111,6 +124,18 @@ impl Plan {
             stream.grants.extend(repeats);
             stream.default_values =
                 stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
+        }
+    }
+
+    pub(crate) fn note_members_of_denials(&mut self) {
+        for definition in 0..self.definitions.len() {
+            let Some(query) = self.definitions[definition].selections.first() else { continue };
+            if query.denies_by_a_member() && !self.reads_documents(query) {
+                let requested = self.keys_that_only_requests_meet(definition);
+                let is_text = |it| is_member(it) && query.meets_only_requests(it, &requested);
+                self.definitions[definition].selections[0].is_found_by_text =
+                    query.looked_up().iter().map(is_text).collect();
+            }
         }
     }
 

@@ -10,11 +10,13 @@ mod lookalikes;
 mod loose_tests;
 pub mod members;
 mod named_members;
+mod stand_ins;
 
 use bucketsync_model::Fit;
 use itertools::Itertools;
 
 use self::members::keep_booleans_of_elements;
+use crate::expr::Expr;
 use crate::parse::config::Matches;
 use crate::plan::selection::Selection;
 use crate::plan::{Plan, Route, routed_mut};
@@ -39,6 +41,8 @@ impl Plan {
         let follows_collations =
             has_source_matches && tables.iter().any(|it| Database::of_table(it) == Database::MySql);
         Fit {
+            has_simple_case: self.revision.has_source_matches() && self.should_have_simple_case(tables),
+            denies_by_text: !has_documents && own().any(Selection::denies_by_a_member),
             follows_collations,
             collations: if follows_collations { self.collations_in(tables) } else { Default::default() },
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
@@ -64,8 +68,14 @@ impl Plan {
         if fit.has_ascii_case {
             self.keep_nodes_to_ascii();
         }
+        if fit.has_simple_case {
+            self.change_nodes(Expr::simplify_case, Expr::simplify_case);
+        }
         if fit.has_text_members {
             self.match_members_as_text();
+        }
+        if fit.denies_by_text {
+            self.note_members_of_denials();
         }
         self.fit_loose_tests();
         self.read_named_members_as_text();

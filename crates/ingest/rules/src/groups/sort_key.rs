@@ -36,6 +36,8 @@ pub enum Sorting {
     Field,
     /// The same for a document's `_id`, which settles ties, and so has an order even if it is a subdocument.
     Id,
+    /// As `Plain`, where an ObjectId, a UUID or a date is its text.
+    Synced,
     /// Text that spells a number.
     Numeric,
     /// Text that spells a date, a time of day or both, with the greatest unit first.
@@ -60,9 +62,14 @@ impl Sorting {
         }
     }
 
-    /// One that also takes the fields which have no order, such as subdocuments.
-    pub fn of_any_field(self) -> Self {
-        if self == Self::Field { Self::Plain } else { self }
+    /// One that also takes the fields which have no order, such as subdocuments. Two groups `of_totals` that are synced alike would have
+    /// one id, so they are one.
+    pub fn of_any_field(self, of_totals: bool) -> Self {
+        match self {
+            Self::Field if of_totals => Self::Synced,
+            Self::Field => Self::Plain,
+            _ => self,
+        }
     }
 
     pub fn of_key(of: &Type) -> Self {
@@ -85,7 +92,10 @@ impl Sorting {
             Value::Integer(integer) => self.push_number(out, itoa::Buffer::new().format(*integer))?,
             Value::Real(_) => self.push_number(out, &as_text(value.borrowed()).unwrap_or_default())?,
             _ if let Some(WideNumber(digits)) = WideNumber::of(value) => self.push_number(out, digits)?,
-            _ if let Some(Tagged { tag: Tag::Spelt, text }) = Tagged::of(value) => {
+            _ if let Some(Tagged { tag, text }) = Tagged::of(value)
+                && (tag == Tag::Spelt
+                    || self == Self::Synced && matches!(tag, Tag::ObjectId | Tag::Uuid | Tag::Date)) =>
+            {
                 push_bytes(out, class::TEXT, text.as_bytes())
             }
             _ if self == Self::Id
@@ -120,7 +130,9 @@ impl Sorting {
                             .as_bytes(),
                     );
                 }
-                Self::Plain | Self::Field | Self::Id => push_bytes(out, class::TEXT, text.as_bytes()),
+                Self::Plain | Self::Synced | Self::Field | Self::Id => {
+                    push_bytes(out, class::TEXT, text.as_bytes())
+                }
             },
         }
         if direction.is_descending {

@@ -15,13 +15,26 @@ pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
         value.ok().zip(folded.as_literal()).and_then(|(a, b)| compare(&a, b)).is_some_and(|it| it.is_ne())
     };
     let are_integers = arguments.iter().all(|it| matches!(it.as_literal(), Some(Value::Integer(_))));
+    let has = |test: fn(&Value) -> bool| arguments.iter().filter_map(Expr::as_literal).any(test);
     let (other, form) = match function {
+        _ if function.compares() && *function != F::Like && !matches!(function, F::InJson | F::Overlaps) => {
+            let is_mixed = has(|it| matches!(it, Value::Text(_)))
+                && has(|it| matches!(it, Value::Integer(_) | Value::Real(_)));
+            return is_mixed.then_some(Form::MixedConstants);
+        }
         F::Divide if are_integers => (F::ExactDivide, Form::CutQuotient),
         F::CastInteger if matches!(arguments[0].as_literal(), Some(Value::Real(_))) => {
             (F::Round, Form::InexactConstant)
         }
         F::CastNumeric => {
             return matches!(folded.as_literal(), Some(Value::Integer(_))).then_some(Form::WholeNumeric);
+        }
+        F::Lower | F::Upper
+            if let (Some(Value::Text(text)), Some(Value::Text(changed))) =
+                (arguments[0].as_literal(), folded.as_literal())
+                && crate::expr::in_simple_case(*function, text) != *changed =>
+        {
+            return Some(Form::SpecialCase);
         }
         F::Lower => (F::AsciiLower, Form::CaseOfConstant),
         F::Upper => (F::AsciiUpper, Form::CaseOfConstant),

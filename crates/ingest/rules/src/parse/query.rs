@@ -119,12 +119,20 @@ pub enum Form {
     PathAfterArrow,
     /// `a = b > c`, with no parentheses.
     OrderAfterEquality,
+    /// A comparison of a constant number with constant text.
+    MixedConstants,
     /// A constant quotient of integers that had a fraction.
     CutQuotient,
     /// A constant that is cast to `numeric`, and is kept as an integer.
     WholeNumeric,
     /// A constant whose letters beyond ASCII have changed case.
     CaseOfConstant,
+    /// The same, by one of Unicode's special cases.
+    SpecialCase,
+    /// The escape of an `ILIKE`, if it is a letter.
+    LetterAsEscape,
+    /// `= ANY` of an `ARRAY[…]`, which has become `IN`.
+    AnyOfList,
     /// A list that a request's value is looked for in. It has become one equality for each item.
     ListForRequest,
     /// One of the equalities that `CASE value WHEN …` has become.

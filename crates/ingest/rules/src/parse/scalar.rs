@@ -322,6 +322,10 @@ impl Lowerer<'_, '_, '_> {
                 }
                 arguments
                     .push(escape_char.as_ref().map_or(Ok(Expr::text("\\")), |escape| self.scalar(escape))?);
+                let is_a_letter = matches!(arguments[2].as_literal(), Some(Value::Text(it)) if it.chars().any(char::is_alphabetic));
+                if is_a_letter && matches!(expr, Sql::ILike { .. }) {
+                    self.note(Form::LetterAsEscape, &arguments[2], expr)?;
+                }
                 let like = self.build(Function::Like, arguments)?;
                 return self.opposite_if(*negated, like);
             }
@@ -479,7 +483,9 @@ impl Lowerer<'_, '_, '_> {
                 return self.in_json(arguments.remove(0), array, is_negated);
             }
         }
-        self.build(Function::InList, arguments)
+        let found = self.build(Function::InList, arguments)?;
+        self.note(Form::AnyOfList, &found, array)?;
+        Ok(found)
     }
 
     fn in_json(&mut self, needle: Scalar, array: Scalar, is_negated: bool) -> Checked<Scalar> {

@@ -233,6 +233,7 @@ pub struct Stream {
     /// Where the config names it.
     pub line: usize,
     pub is_default: bool,
+    pub is_bucket_definition: bool,
     pub grants: Vec<Grant>,
     /// Which of [`Plan::inputs`] it reads.
     pub connection_inputs: Vec<usize>,
@@ -249,6 +250,8 @@ pub struct Grant {
     pub priority: u32,
     pub route: Route,
     pub origin: Origin,
+    /// Its query has a value of the row equal several others. The route compares those with the one that it ends in.
+    pub has_merged_keys: bool,
     /// It repeats another, for queries that [sealing](crate::plan::seal) took out of that one's buckets, or that match a [member](crate::fit::members).
     pub is_split_off: bool,
 }

@@ -45,8 +45,10 @@ pub struct Selection {
     pub grouping: Option<Grouping<Field>>,
     /// Its plan's fit sets this, so it is in no fingerprint.
     pub lookalikes: Lookalikes,
-    /// The same holds for this.
+    /// The same holds for these.
     pub spellings: Spellings,
+    /// For each value by which a denial finds its rows, whether it is a member that is filed under its text.
+    pub is_found_by_text: Vec<bool>,
 }
 
 /// The [collations that a query follows](crate::fit), with `None` for a value that is matched as it is. A list may end early.

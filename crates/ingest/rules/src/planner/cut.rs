@@ -79,8 +79,9 @@ impl Part {
         }
     }
 
-    /// Where one value of the row must equal several things, files the row once and compares those instead.
-    pub fn merge_keys(&mut self, branch: &mut Branch) {
+    /// Where one value of the row must equal several things, files the row once and compares those instead. Returns whether there were any.
+    pub fn merge_keys(&mut self, branch: &mut Branch) -> bool {
+        let count = self.keys.len();
         self.keys.dedup_by(|repeat, first| {
             let is_repeat = repeat.row == first.row;
             if is_repeat {
@@ -89,6 +90,7 @@ impl Part {
             }
             is_repeat
         });
+        self.keys.len() < count
     }
 
     /// `value` must need only this table's row.
@@ -122,6 +124,7 @@ impl Part {
             grouping: None,
             lookalikes: Default::default(),
             spellings: Default::default(),
+            is_found_by_text: Vec::new(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Turns what is left of a [`Branch`], once the synced table is taken out, into the steps of a [`Route`].
 
+use bucketsync_model::Value;
 use indexmap::IndexSet;
 
 use super::anti_joins::AntiJoin;
@@ -7,6 +8,7 @@ use super::cut::{Key, Part};
 use super::denials::{Untied, substitute};
 use super::order::Order;
 use crate::dialect::Revision;
+use crate::expr::json::Extract;
 use crate::expr::{Expr, Function, Polarity};
 use crate::leaves::Document;
 use crate::parse::branch::{Branch, any_term};
@@ -15,7 +17,7 @@ use crate::plan::anti_joins::BY_VALUES;
 use crate::plan::joins::Role;
 use crate::plan::selection::{Selection, Shape};
 use crate::plan::{Denial, Input, Route, Slot, Step, Tree};
-use crate::typing::heeding_claims;
+use crate::typing::{heeding_claims, with_flag};
 
 /// Where a route registers the lookups and inputs that it shares with others.
 pub trait Registry {
@@ -198,6 +200,23 @@ fn with_checked_substrings<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
     Expr::Call(if is_computed { Function::SubstringWithin } else { function }, arguments)
 }
 
+/// A claim that names a member is a key, unless the query makes a path of it. Otherwise the user `$.ann` would read Ann's entry.
+fn with_claims_as_keys(value: Scalar) -> Scalar {
+    let Expr::Call(function, arguments) = value else { return value };
+    let mut arguments = Vec::from_iter(arguments.into_iter().map(with_claims_as_keys));
+    let starts_a_path = |it: &Scalar| {
+        matches!(it, Expr::Call(Function::Concat, parts)
+        if matches!(parts[0].as_literal(), Some(Value::Text(start)) if start.starts_with('$')))
+    };
+    if function.extraction().is_some()
+        && arguments[1].any_leaf(|it| *it == Term::Document(Document::Claims))
+        && !arguments[1].any_part(&starts_a_path)
+    {
+        with_flag(&mut arguments, Extract::NO_PATH);
+    }
+    Expr::Call(function, arguments)
+}
+
 struct Router<'a, R> {
     sources: &'a Sources,
     setting: Setting,
@@ -272,7 +291,7 @@ impl<R: Registry> Router<'_, R> {
     fn heeding_claims(&mut self, value: &Scalar, polarity: Option<Polarity>) -> Scalar {
         let value = heeding_claims(value, polarity, &|term| self.is_claim(term), Scalar::is_subject);
         self.add_unguarded_orders(&value);
-        value
+        with_claims_as_keys(value)
     }
 
     /// An order of a claim that spells no number grants nothing. As an input that fails, it still tells the client why.

@@ -21,7 +21,7 @@ impl Search<'_> {
     ) -> Result<(), LimitError> {
         self.weigh(walk, key, outer)?;
         let (class, key) = key.split_first().expect("it has a class");
-        let mut wanted = self.certain(walk.retyped_keys(key, outer)).unwrap_or_default();
+        let mut wanted = self.certain(walk.retyped_keys(definition, key, outer)).unwrap_or_default();
         wanted.extend(self.certain(walk.key(definition, key, outer)).flatten());
         if wanted.is_empty() {
             return Ok(());

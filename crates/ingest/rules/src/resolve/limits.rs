@@ -64,6 +64,8 @@ pub struct LimitError {
     pub(crate) subscription: Option<u32>,
     /// That of the subscription which was being followed.
     pub(crate) stopped_at: Option<u32>,
+    /// Once many have failed, each of those from there on that is too large by itself.
+    pub(crate) oversized: Vec<Self>,
 }
 
 impl LimitError {

@@ -29,6 +29,7 @@ impl Walk<'_> {
         let (value, has_its_type) = match *expr {
             _ if !self.matches_by_type => return self.eval(expr, frame),
             Expr::Leaf(slot) => (self.read(slot, frame)?, self.keeps_types(slot)),
+            Expr::Call(Function::NoLookalike, _) => (self.eval(expr, frame)?, true),
             Expr::Call(Function::Coalesce, ref choices) => {
                 let mut values = choices.iter().map(|it| self.eval_marked(it, frame));
                 return values.find(|it| it != &Ok(Value::Null)).unwrap_or(Ok(Value::Null));

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::LimitError;
 use super::user_id::NumberedUser;
-use crate::expr::Clock;
+use crate::expr::{Clock, Expr, Function};
 use crate::leaves::Document;
 use crate::plan::{InputValue, Plan, Stream};
 
-/// Each subscription that fails has the buckets worked out again. So after this many, all that are left fail together.
+/// Each subscription that fails has the buckets worked out again. So after this many, those that are too large by themselves fail
+/// together, and then all that are left over.
 const MAX_LONE_FAILURES: usize = 8;
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
@@ -193,7 +194,12 @@ impl Plan {
         let document = |name| if name == Document::Claims { claims.text() } else { parameters.text() };
         let mut values = vec![None; self.inputs.len()];
         for &index in querier.active(self).flat_map(|active| &active.stream.connection_inputs) {
-            values[index].get_or_insert_with(|| self.inputs[index].evaluate(document));
+            values[index].get_or_insert_with(|| match &self.inputs[index].value {
+                Expr::Call(Function::NumberOfUser, _) => {
+                    Ok(querier.numbered_user.as_ref().and_then(|it| it.as_in_token()).unwrap_or_default())
+                }
+                _ => self.inputs[index].evaluate(document),
+            });
         }
         querier.connection_values =
             values.into_iter().map(|value| value.unwrap_or(Ok(Value::Null))).collect();
@@ -220,7 +226,16 @@ impl Querier {
     /// Gives up the subscription that is to blame for an error of [`Querier::reach`], which from now on has that error and no bucket.
     /// Returns false if none is to blame.
     pub fn fail_subscription(&mut self, error: &LimitError) -> bool {
-        let is_alone = self.failures().count() < MAX_LONE_FAILURES;
+        if !error.oversized.is_empty() {
+            let messages = BTreeMap::from_iter(
+                error.oversized.iter().map(|it| (it.subscription, Arc::from(it.to_string()))),
+            );
+            for subscribed in self.subscriptions.iter_mut().filter(|it| it.failure.is_none()) {
+                subscribed.failure = messages.get(&Some(subscribed.index)).cloned();
+            }
+            return true;
+        }
+        let is_alone = !self.has_many_failures();
         let first = if is_alone { error.subscription } else { error.stopped_at };
         let Some(at) = self.subscriptions.iter().position(|it| Some(it.index) == first) else { return false };
         let (end, message) =
@@ -242,6 +257,10 @@ impl Querier {
     /// The error of each subscription that has passed a limit.
     pub fn failures(&self) -> impl Iterator<Item = &str> {
         self.subscriptions.iter().filter_map(|it| it.failure.as_deref())
+    }
+
+    pub(super) fn has_many_failures(&self) -> bool {
+        self.failures().count() >= MAX_LONE_FAILURES
     }
 
     pub(crate) fn has_subscriptions(&self) -> bool {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bucketsync_model::Value;
+use itertools::Itertools;
 
 use super::inner::{Results, Verdict};
 use super::limits::{BYTES_PER_STEP, LimitError, Limits, POSITION_BYTES, REFERENCE_BYTES};
@@ -17,6 +18,9 @@ use crate::expr::{Clock, Expr, is_true, json};
 use crate::plan::joins::Role;
 use crate::plan::notes::{self, Match};
 use crate::plan::{Plan, Slot, Step};
+
+/// How many whole searches it may cost to find the subscriptions that are too large by themselves.
+const SEARCHES_TO_SIFT: usize = 2;
 
 /// A definition index and parameters.
 pub(super) type BucketRef = (usize, String);
@@ -82,14 +86,64 @@ impl<'a> Search<'a> {
         is_wanted: impl Fn(usize) -> bool,
     ) -> Result<Reached, LimitError> {
         let (clock, mut usage) = (querier.clock(), Usage::default());
-        for walk in querier.walks(plan, clock.as_ref()).filter(|walk| is_wanted(walk.grant.definition)) {
+        let walks = || querier.walks(plan, clock.as_ref()).filter(|walk| is_wanted(walk.grant.definition));
+        if let Err(error) = self.walk_all(walks(), &mut usage) {
+            return Err(self.blame(error, &usage, walks(), querier.has_many_failures()));
+        }
+        Ok(Reached { near_limit: usage.near_limit(self.limits), ..self.finish(clock.as_ref()) })
+    }
+
+    fn walk_all<'w>(
+        &mut self,
+        walks: impl IntoIterator<Item = Walk<'w>>,
+        usage: &mut Usage<'w>,
+    ) -> Result<(), LimitError> {
+        walks.into_iter().try_for_each(|walk| {
             let outcome = self.walk(&walk);
             let (buckets, lookups) =
                 (self.found.len() - self.uncounted, self.looked_up.len().saturating_sub(self.second_looks));
             usage.note(&walk, [buckets, lookups, self.bytes, self.steps, self.largest_lookup]);
-            outcome.map_err(|error| usage.blame(error))?;
+            outcome
+        })
+    }
+
+    /// The limit has cut one subscription short, so its size is known only once it has been followed alone. With `is_last_try`, so are
+    /// those after it, as far as the work of a few searches allows.
+    fn blame<'w>(
+        &mut self,
+        error: LimitError,
+        usage: &Usage<'w>,
+        walks: impl Iterator<Item = Walk<'w>>,
+        is_last_try: bool,
+    ) -> LimitError {
+        let (mut blamed, mut steps) = (usage.blame(error), 0);
+        let Some(stopped_at) = blamed.stopped_at.filter(|it| is_last_try || blamed.subscription != Some(*it))
+        else {
+            return blamed;
+        };
+        let each = walks
+            .skip_while(|it| it.instance.reference != Reference::Sub(stopped_at))
+            .chunk_by(|it| it.instance.reference);
+        for (_, walks) in &each {
+            let mut lookup = |definition, key: &str, visit: &mut dyn FnMut(&str)| match self
+                .looked_up
+                .get(&(definition, key.to_owned()))
+            {
+                Some((rows, _)) => rows.iter().for_each(|it| visit(it)),
+                None => (self.lookup)(definition, key, visit),
+            };
+            let (mut alone, mut own) = (Search::new(self.limits, &mut lookup, None), Usage::default());
+            let outcome = alone.walk_all(walks, &mut own).map_err(|it| own.blame(it));
+            if !is_last_try {
+                return outcome.err().unwrap_or_else(|| usage.beside(&own).blame(blamed));
+            }
+            blamed.oversized.extend(outcome.err());
+            steps += alone.steps;
+            if steps > self.limits.most_steps().saturating_mul(SEARCHES_TO_SIFT) {
+                break;
+            }
         }
-        Ok(Reached { near_limit: usage.near_limit(self.limits), ..self.finish(clock.as_ref()) })
+        blamed
     }
 
     pub(crate) fn finish(self, clock: Option<&Clock>) -> Reached {
@@ -220,7 +274,7 @@ impl<'a> Search<'a> {
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
                 let retyped = match walk.is_negated {
-                    true => walk.retyped_keys(key, outer),
+                    true => walk.retyped_keys(*definition, key, outer),
                     false => walk.other_granting_keys(*definition, key, outer),
                 };
                 for retyped in self.certain(retyped).unwrap_or_default() {

@@ -40,7 +40,7 @@ struct Share<'a> {
     subscription: Option<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Usage<'a> {
     counts: Counts,
     /// The subscription that is being followed, and the counts before it.
@@ -84,6 +84,16 @@ impl<'a> Usage<'a> {
             }
             None => error,
         }
+    }
+
+    /// With the whole of what the current subscription takes `alone`.
+    pub fn beside(&self, alone: &Self) -> Self {
+        let larger = |nth: usize| {
+            std::cmp::max_by_key(self.largest_subscription[nth], alone.largest_subscription[nth], |it| {
+                it.count
+            })
+        };
+        Self { largest_subscription: std::array::from_fn(larger), ..self.clone() }
     }
 
     pub fn near_limit(&self, limits: Limits) -> Option<NearLimit> {

@@ -44,8 +44,16 @@ impl NumberedUser {
         claims
     }
 
+    pub fn as_in_token(&self) -> Option<Value<'static>> {
+        self.is_number_in_token.then(|| self.number.clone())
+    }
+
     /// Whether this part of a definition's key may have the number. JSON and documents tell 7 from "7", so there the token decides.
-    fn may_be_in(&self, plan: &Plan, definition: usize, nth: usize) -> bool {
+    /// So it does if the part `is_shared`.
+    fn may_be_in(&self, plan: &Plan, definition: usize, nth: usize, is_shared: bool) -> bool {
+        if is_shared && !self.is_number_in_token {
+            return false;
+        }
         plan.definitions[definition].selections.iter().any(|selection| {
             let Some((selection, value)) = plan.parameters_of(selection).get(nth).copied() else {
                 return false;
@@ -71,8 +79,20 @@ impl Walk<'_> {
         part: &Value,
     ) -> Option<Value<'static>> {
         let user = self.numbered_user.filter(|it| it.text == *part)?;
-        (self.may_give_user_id(expr) && user.may_be_in(self.plan, definition, nth))
+        let is_shared =
+            || definition == self.grant.definition && self.arguments.is_none() && self.has_others_in(nth);
+        (self.may_give_user_id(expr) && user.may_be_in(self.plan, definition, nth, is_shared()))
             .then(|| user.number.clone())
+    }
+
+    /// Whether another parameter query of the bucket definition gives something else for this parameter, such as a team's number.
+    fn has_others_in(&self, nth: usize) -> bool {
+        let stream = self.plan.streams.get(self.stream).filter(|it| it.is_bucket_definition);
+        stream.into_iter().flat_map(|it| &it.grants).any(|grant| {
+            let walk = Self { grant, route: &grant.route, ..*self };
+            grant.origin.query != self.grant.origin.query
+                && grant.route.parameters.get(nth).is_some_and(|it| !walk.may_give_user_id(it))
+        })
     }
 
     fn may_give_user_id(&self, value: &Expr<Slot>) -> bool {
@@ -94,7 +114,10 @@ impl Walk<'_> {
 /// Whether it may give, unchanged, a value for which `test` holds.
 fn passes_on<Leaf>(value: &Expr<Leaf>, test: &impl Fn(&Expr<Leaf>) -> bool) -> bool {
     value.any_choice(&|it| match it {
-        Expr::Call(Function::Untagged | Function::NoBoolean, operand) => passes_on(&operand[0], test),
+        Expr::Call(
+            Function::Untagged | Function::NoBoolean | Function::MarkedLookalike | Function::NoLookalike,
+            operand,
+        ) => passes_on(&operand[0], test),
         _ => test(it),
     })
 }

@@ -255,6 +255,7 @@ impl Walk<'_> {
     /// The other keys that a denial's values stand for, since an issuer or a client may send 7 for "7", or the reverse.
     pub(super) fn retyped_keys(
         &self,
+        definition: usize,
         values: &[Expr<Slot>],
         frame: Option<&Frame>,
     ) -> Result<Vec<String>, Failure> {
@@ -262,7 +263,20 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        Ok(as_keys(respellings(&own, &self.plan.fit, |nth| self.reads_request(&values[nth]))?))
+        let by_text = &self.plan.definitions[definition].selections[0].is_found_by_text;
+        let others = |nth: usize| {
+            let mut all = if self.reads_request(&values[nth]) {
+                spellings(&own[nth], &self.plan.fit)
+            } else {
+                Vec::new()
+            };
+            // Only the member 7.0 is filed under a number, and its text is not "7".
+            if by_text.get(nth) == Some(&true) && matches!(own[nth], Value::Text(_)) {
+                all.retain(|it| matches!(it, Value::Text(_)));
+            }
+            all
+        };
+        Ok(as_keys(variants(&own, others)?))
     }
 
     pub(super) fn reads_request(&self, value: &Expr<Slot>) -> bool {
@@ -291,6 +305,14 @@ impl Walk<'_> {
             return Ok(());
         }
         let (stream, line) = (self.stream.to_owned(), self.grant.origin.line);
-        Err(LimitError { stream, line, limit, what, subscription: None, stopped_at: None })
+        Err(LimitError {
+            stream,
+            line,
+            limit,
+            what,
+            subscription: None,
+            stopped_at: None,
+            oversized: Vec::new(),
+        })
     }
 }

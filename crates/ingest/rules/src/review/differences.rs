@@ -9,7 +9,7 @@ use bucketsync_model::Value;
 use super::super::dialect::Dialect;
 use super::Role;
 use super::types::{BLOB, INTEGER, NULL, NUMBER, REAL, SourceTable, Sql, TEXT, Type, Typed, Typing};
-use crate::diagnostic::report::{Report, Span};
+use crate::diagnostic::report::{Problem, Report, Span};
 use crate::expr::{Expr, Function, Polarity, spelt_number};
 use crate::leaves::Document;
 use crate::parse::logic::Logic;
@@ -120,7 +120,16 @@ impl Walk<'_, '_> {
                 "cast the claim, as in `CAST(auth.parameter('level') AS integer)`",
             );
         }
-        if equates_the_user_with_a_number(typed) {
+        let is_shared = |it: &Typed| {
+            matches!(it.expr, Expr::Leaf(Term::Parameter(_))) && it.of.may_be_subject && !it.of.is_subject
+        };
+        if equates_the_user_with_a_number(typed) && typed.arguments.iter().any(is_shared) {
+            self.report.warn(Problem::new(
+                    self.span.clone(),
+                    "this parameter is the user's id in one query and another value in the next, so the id '7' does not equal the number 7",
+                    "if it should, write `CAST(request.user_id() AS integer)`; if not, `CAST(request.user_id() AS text)`",
+                ));
+        } else if equates_the_user_with_a_number(typed) {
             let there = "a user's id of '7' differs from 7, and here it equals the integer that it spells";
             self.report.differs(self.span, there, "check that these rows are meant to sync");
         }

@@ -30,7 +30,7 @@ impl Plan {
 
     pub(crate) fn faults_of_queries(&self, all: Vec<&SourceTable>) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
-        report.follows_collations = self.fit.follows_collations;
+        report.fit = self.fit();
         for (entry, stream) in self.reviewed() {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {

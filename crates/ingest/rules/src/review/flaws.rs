@@ -69,7 +69,7 @@ impl Judge<'_, '_> {
     }
 
     fn record(&mut self, flaw: &Flaw, polarity: Polarity, span: &Span) {
-        if flaw.is_refused(polarity, self.report.follows_collations) {
+        if flaw.is_refused(polarity, self.report.fit.follows_collations) {
             self.report.error(Problem::new(span.clone(), &flaw.message, &flaw.fix));
         }
     }

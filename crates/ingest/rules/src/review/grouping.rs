@@ -30,6 +30,13 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     for total in grouping.totals() {
         check(&total.value, &|of| check_total(total.aggregate, of, query.options));
     }
+    let extremes =
+        grouping.totals().iter().filter(|it| matches!(it.aggregate, Aggregate::Min | Aggregate::Max));
+    let mut sorted = grouping.order().iter().map(|it| &it.value).chain(extremes.map(|it| &it.value));
+    if sorted.any(|it| typing.of(it).is_sorted_by_the_session()) {
+        let message = "MySQL sorts this text by the collation of the session, which is not known";
+        report.error(Problem::new(span.clone(), message, "to sort by its bytes, put it in `hex(…)`"));
+    }
     let mut sums = grouping.totals().iter().filter(|it| it.aggregate == Aggregate::Sum);
     if sums.any(|it| has_an_endless_quotient(&typing.of(&it.value))) {
         let message = "the source rounds each quotient of this sum to a number of digits of its own";

@@ -55,7 +55,7 @@ impl Queries {
 
     pub fn review(&self, tables: &[SourceTable], fit: &Fit) -> Vec<Diagnostic> {
         let mut report = Report::new(&self.config);
-        report.follows_collations = fit.follows_collations;
+        report.fit.clone_from(fit);
         self.review_into(tables, &mut report);
         report.finish()
     }

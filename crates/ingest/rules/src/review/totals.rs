@@ -6,6 +6,7 @@ use crate::expr::{Expr, Function};
 use crate::groups::id::Width;
 use crate::groups::without_hex;
 use crate::leaves::Document;
+use crate::parse::branch::Branch;
 use crate::parse::grouping::Grouped;
 use crate::parse::queries::{Queries, Split};
 use crate::parse::query::{ItemKind, Query, Scalar, Table, Term};
@@ -14,6 +15,7 @@ const FIX: &str = "make the id of just what the rows are grouped by, as in `chan
 
 pub fn check(split: &Split, typing: &Typing, report: &mut Report) {
     let Some((Grouped { grouping, span }, id)) = totals_of(&split.query) else { return };
+    let follows_collations = report.fit.follows_collations;
     let mut refuse = |message: &str, fix: &str| report.error(Problem::new(span.clone(), message, fix));
     let parts = grouping.parts_of_id(id);
     let is_spelt = |value: &Scalar| {
@@ -24,7 +26,12 @@ pub fn check(split: &Split, typing: &Typing, report: &mut Report) {
         parts.iter().any(|it| it.grouped.map(without_hex) == Some(value) || is_a_digit(it.value))
     };
     let tied = Vec::from_iter(ties(split));
-    let is_tied = |value: &Scalar| tied.iter().any(|(row, _)| *row == value);
+    // Then a tablet has one group of that value, if every side of an OR agrees on it, and no collation joins several.
+    let is_tied = |value: &Scalar| {
+        let is_in_all = |tie| split.branches.iter().all(|it| ties_in(&split.query, it).any(|it| it == tie));
+        tied.iter().any(|tie| tie.0 == value && is_in_all(*tie))
+            && (!follows_collations || typing.of(value).of.text.is_exact())
+    };
     if grouping.by.iter().map(without_hex).any(|it| !is_spelt(it) && !is_tied(it)) {
         return refuse("two groups can have one id, since it is computed from what they are grouped by", FIX);
     }
@@ -86,8 +93,12 @@ fn counted_table(query: &Query) -> Option<&Table> {
 
 /// Each value of the counted rows that equals one value of the request, with that value.
 fn ties(Split { query, branches }: &Split) -> impl Iterator<Item = (&Scalar, &Scalar)> {
+    branches.iter().flat_map(move |it| ties_in(query, it))
+}
+
+fn ties_in<'q>(query: &'q Query, branch: &'q Branch) -> impl Iterator<Item = (&'q Scalar, &'q Scalar)> {
     let counted = query.condition.first_required(&|id| query.sources.table(id).is_some());
-    let sides = branches.iter().flat_map(|it| &it.tests).filter_map(|test| match &test.value {
+    let sides = branch.tests.iter().filter_map(|test| match &test.value {
         Expr::Call(Function::Equal, sides) => Some([(&sides[0], &sides[1]), (&sides[1], &sides[0])]),
         _ => None,
     });

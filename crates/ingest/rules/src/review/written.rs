@@ -10,7 +10,7 @@ use sqlparser::ast;
 use super::nulls::expressions;
 use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
-use crate::expr::{Expr, Function as F, Polarity};
+use crate::expr::{Expr, Function as F, Polarity, in_simple_case};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Scalar, Test};
 use crate::source_types::TypeModifier;
@@ -73,7 +73,19 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "MySQL works these comparisons out from the left, and queries from the right",
                 "add parentheses, as in `done = (n > 1)`",
             )),
-            (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
+            (Form::Ilike, Database::Postgres) => ilike(&typing.of(value), report.fit.has_simple_case),
+            (Form::LetterAsEscape, _) => Some((
+                "queries ignore the case of this escape, and the source does not",
+                "escape with a sign, as in `ESCAPE '!'`",
+            )),
+            (Form::AnyOfList, Database::Postgres) if rounds_its_list(&typing.of(value)) => Some((
+                "queries round these constants to a `real`, and Postgres does so only after `IN`",
+                "write `IN (…)`",
+            )),
+            (Form::SpecialCase, _) if has_ascii_case || report.fit.has_simple_case => Some((
+                "the source changes the case of `İ`, `ß` or a final `Σ` otherwise than queries do in a constant",
+                "write the constant in the case that is meant",
+            )),
             (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
                 cast_to_32_bits(&typing.of(value))
             }
@@ -90,6 +102,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                     "write it without the exponent",
                 ))
             }
+            (Form::MixedConstants, Database::Postgres | Database::MySql) => Some((
+                "the source converts constant text that it compares with a number, and queries do not",
+                "write both as numbers, or both in quotes",
+            )),
             (Form::CutQuotient, Database::MySql | Database::MongoDb) => Some((
                 "the source keeps the fraction of this quotient, and queries do not",
                 "write its value",
@@ -213,6 +229,13 @@ fn list(test: &Typed) -> Option<Refusal> {
     ))
 }
 
+fn rounds_its_list(test: &Typed) -> bool {
+    let constants = || test.arguments.iter().filter(|it| it.expr.as_literal().is_some());
+    test.arguments.first().is_some_and(|it| it.of.sql == Sql::Single)
+        && constants().count() > 1
+        && constants().any(|it| cast_to_32_bits(it).is_some())
+}
+
 fn simple_case(equality: &Typed) -> Option<Refusal> {
     let chooses = |it: &Typed| matches!(it.function(), Some(F::Case | F::Coalesce | F::Nullif));
     if equality.arguments.iter().any(|it| it.of.sql.is_time() && chooses(it)) {
@@ -236,7 +259,7 @@ fn length(operand: &Typed) -> Option<Refusal> {
 }
 
 /// `sides` is a `LIKE` of the two operands as they were written.
-fn ilike(sides: &Typed) -> Option<Refusal> {
+fn ilike(sides: &Typed, has_simple_case: bool) -> Option<Refusal> {
     let [text, pattern] = &sides.arguments[..] else { return None };
     if matches!(text.of.sql, Sql::Padded(_)) {
         return Some((
@@ -245,6 +268,14 @@ fn ilike(sides: &Typed) -> Option<Refusal> {
         ));
     }
     // The compiler has put a constant in lower case by the rules of Unicode.
+    let is_special =
+        |it: &Typed| it.constant_text().is_some_and(|it| it.to_lowercase() != in_simple_case(F::Lower, it));
+    if has_simple_case && [text, pattern].into_iter().any(is_special) {
+        return Some((
+            "the source puts `İ` and a final `Σ` in lower case otherwise than queries do in a constant",
+            "write `i` and `σ` for those",
+        ));
+    }
     let is_changed =
         |it: &Typed| it.constant_text().is_some_and(|it| it.to_lowercase() != it.to_ascii_lowercase());
     ([text, pattern].into_iter().any(is_changed) && has_ascii_case(sides)).then_some((

@@ -48,7 +48,13 @@ impl Tester<'_> {
                 let mut other = value.clone();
                 match partners(case) {
                     Partner::Exact => self.keep_to_ascii(value, case),
-                    Partner::Denied if is_plain => other_forms.push((nth, as_nodes_have_it(other, case))),
+                    Partner::Denied if is_plain => {
+                        other = as_nodes_have_it(other, case);
+                        if self.has_simple_case {
+                            other.simplify_case();
+                        }
+                        other_forms.push((nth, other));
+                    }
                     _ => {
                         self.keep_to_ascii(&mut other, case);
                         other_forms.extend((denies && other != *value).then_some((nth, other)));

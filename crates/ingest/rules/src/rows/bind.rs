@@ -18,7 +18,7 @@ use crate::fit::members::is_member;
 use crate::leaves::Field;
 use crate::plan::masks::{StarLimit, find_masks};
 use crate::plan::selection::{Member, Selection, Shape, mask};
-use crate::plan::{Plan, notes};
+use crate::plan::{Plan, Route, Slot, Step, notes};
 use crate::source_types::ColumnType;
 use crate::typing::{Database, as_synced};
 
@@ -74,10 +74,11 @@ impl Plan {
                         table: view.table,
                         columns: &columns,
                         key: &view.key,
+                        sorted_key: if view.sorted_key.is_empty() { &view.key } else { &view.sorted_key },
                         id_columns: &view.id_columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester::new(&view.types, self.options, self.keeps_json_nulls),
+                        tester: Tester::new(&view.types, self),
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
@@ -86,6 +87,7 @@ impl Plan {
                         shares_typed_buckets: self.definitions[index].selections.iter().any(|it| self.reads_documents(it)),
                         has_text_members: self.has_text_members(selection),
                         requested_keys: self.keys_that_only_requests_meet(index),
+                        is_searched: &|| self.may_search_results(index),
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
@@ -98,6 +100,16 @@ impl Plan {
             }
         }
         bound
+    }
+
+    /// Whether a node may look into an array that this lookup gives.
+    fn may_search_results(&self, lookup: usize) -> bool {
+        let routes = self.routed().flat_map(|it| &it.grants).map(|it| &it.route);
+        routes.filter(|it| it.lookups().contains(&lookup)).flat_map(Route::routes).any(|route| {
+            let searches = |it: &&Expr<Slot>| it.calls(Function::InJson) || it.calls(Function::Overlaps);
+            let expands = |it: &Step| matches!(it, Step::Each(array) if array.any_leaf(|it| matches!(it, Slot::Produced { .. } | Slot::Argument(_))));
+            route.values().iter().any(searches) || route.steps.iter().any(expands)
+        })
     }
 
     /// Whether no other row's value leads to a definition's buckets.
@@ -117,7 +129,8 @@ pub(super) struct Binder<'a> {
     schema: &'a str,
     table: &'a str,
     columns: &'a [&'a str],
-    pub key: &'a [usize],
+    key: &'a [usize],
+    pub sorted_key: &'a [usize],
     id_columns: &'a [usize],
     stars: Vec<Star>,
     pub tester: Tester<'a>,
@@ -132,6 +145,8 @@ pub(super) struct Binder<'a> {
     has_text_members: bool,
     /// As [`Plan::keys_that_only_requests_meet`].
     requested_keys: Vec<bool>,
+    /// As [`Plan::may_search_results`].
+    is_searched: &'a dyn Fn() -> bool,
     pub respells: bool,
     /// The column that has all of a row's fields, if rows are documents.
     pub document: Option<usize>,
@@ -231,7 +246,7 @@ impl<'a> Binder<'a> {
         }
         let shape = match shape {
             Shape::Tuple(values) => {
-                BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
+                BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.result(value)).collect())
             }
             // A row that is counted is not sent, and so has no type.
             Shape::Object { members, .. }
@@ -323,14 +338,7 @@ impl<'a> Binder<'a> {
 
     /// Whether it is a denial's key that needs few other spellings, since a node looks for each of the request's.
     fn meets_only_requests(&self, value: &Expr<Field>) -> bool {
-        let (selection, keys) = (self.selection, self.selection.looked_up());
-        let count = |values: &[Expr<Field>]| values.iter().filter(|it| *it == value).count();
-        keys.contains(value)
-            && count(keys) == count(&selection.keys) + count(selection.results())
-            && keys
-                .iter()
-                .enumerate()
-                .all(|(nth, it)| it != value || self.requested_keys.get(nth) == Some(&true))
+        self.selection.meets_only_requests(value, &self.requested_keys)
     }
 
     /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.
@@ -492,6 +500,15 @@ impl<'a> Binder<'a> {
             false => self.tester.key(&bound.expr),
         };
         Bound { expr, ..bound }
+    }
+
+    /// A node would not look into an array's further dimensions.
+    fn result(&mut self, expr: &Expr<Field>) -> Bound {
+        let (plain, bound) = (self.expr(expr).expr, self.condition(expr));
+        match self.tester.type_of_value(&plain).has_dimensions() && (self.is_searched)() {
+            true => Bound { expr: Expr::Call(Function::OnlyFlat, vec![bound.expr]), ..bound },
+            false => bound,
+        }
     }
 
     /// A value that documents are put in order by, with its BSON type.

@@ -38,7 +38,7 @@ struct BoundTotal {
 impl Binder<'_> {
     pub(super) fn group(&mut self) -> Option<BoundGroup> {
         let grouping = self.selection.grouping.as_ref()?;
-        let by = grouping.by.iter().map(|value| self.unordered(value)).collect();
+        let by = grouping.by.iter().map(|value| self.unordered(value, grouping.has_totals())).collect();
         let mut order = Vec::from_iter(grouping.order().iter().map(|it| {
             // Postgres takes NULL for the greatest value, and the others for the least.
             let usual = it.is_descending == (self.tester.database == Database::Postgres);
@@ -65,7 +65,7 @@ impl Binder<'_> {
     fn key_parts(&mut self) -> Vec<Expr<Cell>> {
         match self.document_field(Function::Field, "_id") {
             Some(id) => vec![id],
-            None => self.key.iter().map(|&column| self.read(column)).collect(),
+            None => self.sorted_key.iter().map(|&column| self.read(column)).collect(),
         }
     }
 
@@ -77,9 +77,9 @@ impl Binder<'_> {
     }
 
     /// A value of which only equality matters.
-    fn unordered(&mut self, value: &Expr<Field>) -> Sorted {
+    fn unordered(&mut self, value: &Expr<Field>, of_totals: bool) -> Sorted {
         let sorted @ Sorted { sorting, .. } = self.sorted(value, Direction::default());
-        Sorted { sorting: sorting.of_any_field(), ..sorted }
+        Sorted { sorting: sorting.of_any_field(of_totals), ..sorted }
     }
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {
@@ -94,6 +94,10 @@ impl Binder<'_> {
 impl BoundGroup {
     pub(super) fn is_ranked(&self) -> bool {
         self.is_ranked
+    }
+
+    pub(super) fn merges_lookalikes(&self) -> bool {
+        self.by.iter().any(|it| it.sorting == Sorting::Synced)
     }
 
     pub(super) fn values(&self) -> impl Iterator<Item = &Bound> {

@@ -93,6 +93,11 @@ impl BoundTable {
             .any(|it| it.any_part(&|it| matches!(it, Expr::Call(function, _) if *function != F::IdOfKey)))
     }
 
+    /// Whether release 0.5.0 may have had other names for its groups of totals.
+    pub fn may_group_otherwise(&self) -> bool {
+        self.groups().any(BoundGroup::merges_lookalikes)
+    }
+
     /// For the same queries and columns under other types.
     pub fn computes_as(&self, other: &Self) -> bool {
         self.expressions().eq(other.expressions()) && self.groups().eq(other.groups())

@@ -95,6 +95,8 @@ pub struct View<'a> {
     pub types: Vec<(&'a ColumnType, TypeModifier)>,
     /// The indexes of the columns that identify a row. There are none if rows can be identical.
     pub key: Vec<usize>,
+    /// The same in the order of the key's index, which settles ties. It may be empty if it is no other.
+    pub sorted_key: Vec<usize>,
     /// If there are any, `*` makes the rows' ids of these columns, in this order, and leaves out a column `id`.
     pub id_columns: Vec<usize>,
     pub named_by: NamedBy,

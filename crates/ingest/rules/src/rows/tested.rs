@@ -4,6 +4,7 @@ use bucketsync_model::Tag;
 
 use super::{Bound, Cell};
 use crate::expr::{Collation, Expr, Function as F, Polarity};
+use crate::plan::Plan;
 use crate::source_types::{ColumnType, TypeModifier, ValueOptions};
 use crate::typing::{Database, Leaves, Place, Sql, Type, member_text};
 
@@ -15,6 +16,7 @@ pub struct Tester<'a> {
     pub(super) database: Database,
     options: ValueOptions,
     keeps_json_nulls: bool,
+    pub(super) has_simple_case: bool,
     /// For each array that the query expands.
     elements: Vec<Type<'a>>,
     /// The same for [`Self::has_ascii_case`].
@@ -46,13 +48,18 @@ pub(super) fn tested(cell: &Cell) -> Cell {
 }
 
 impl<'a> Tester<'a> {
-    pub(super) fn new(
-        types: &'a [(&'a ColumnType, TypeModifier)],
-        options: ValueOptions,
-        keeps_json_nulls: bool,
-    ) -> Self {
-        let database = Database::of(types.iter().copied());
-        Self { types, database, options, keeps_json_nulls, elements: Vec::new(), ascii_elements: Vec::new() }
+    pub(super) fn new(types: &'a [(&'a ColumnType, TypeModifier)], plan: &Plan) -> Self {
+        let (database, has_simple_case) = (Database::of(types.iter().copied()), plan.fit.has_simple_case);
+        let Plan { options, keeps_json_nulls, .. } = *plan;
+        Self {
+            types,
+            database,
+            options,
+            keeps_json_nulls,
+            has_simple_case,
+            elements: Vec::new(),
+            ascii_elements: Vec::new(),
+        }
     }
 
     /// Notes the next array that the query expands.
@@ -95,9 +102,10 @@ impl<'a> Tester<'a> {
 
     /// An array that the query expands.
     pub(super) fn array(&self, value: &Expr<Cell>) -> Expr<Cell> {
-        Typed::new(value, self)
-            .with_typed_elements(&tested)
-            .map_or_else(|| self.key(value), |it| self.finished(it))
+        let typed = Typed::new(value, self);
+        let array =
+            typed.with_typed_elements(&tested).map_or_else(|| self.key(value), |it| self.finished(it));
+        if typed.of.has_dimensions() { Expr::Call(F::Flat, vec![array]) } else { array }
     }
 
     pub(super) fn condition(&self, value: &Expr<Cell>, polarity: Polarity) -> Expr<Cell> {
@@ -122,7 +130,10 @@ impl<'a> Tester<'a> {
         self.finished(value.lowered_condition(polarity, &tested))
     }
 
-    fn finished(&self, lowered: Expr<Cell>) -> Expr<Cell> {
+    fn finished(&self, mut lowered: Expr<Cell>) -> Expr<Cell> {
+        if self.has_simple_case {
+            lowered.simplify_case();
+        }
         self.heeding_ascii_case(if self.keeps_json_nulls {
             lowered.keeping_json_nulls(false)
         } else {

@@ -40,9 +40,12 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         let &Expr::Call(function, ref operands) = self.expr else { return };
         // `hex` is how a blob is synced, so there it encodes whatever tablets would get.
         let may_respell = purpose == Purpose::Id || (purpose, function) == (Purpose::Selected, F::Hex);
-        if let Some(flaw) =
-            self.entry.flaw.as_ref().filter(|it| !may_respell || it.harm != Harm::OtherSpelling)
-        {
+        let is_allowed = |harm| match harm {
+            Harm::OtherSpelling => may_respell,
+            Harm::IsOfPowerSync => matches!(purpose, Purpose::Id | Purpose::Selected),
+            _ => false,
+        };
+        if let Some(flaw) = self.entry.flaw.as_ref().filter(|it| !is_allowed(it.harm)) {
             visit(self, flaw, polarity);
         }
         if let (Purpose::Selected, F::CastText, Sql::TimestampText) = (purpose, function, self.of.sql) {

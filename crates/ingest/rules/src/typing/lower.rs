@@ -38,6 +38,10 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
                 false => argument.lowered(polarity, tested),
             };
             let value = read(self.entry.reads.get(nth).unwrap_or(&Read::AsIs), value);
+            let is_searched =
+                function == F::Overlaps || matches!(function, F::InJson | F::IfNotFound) && nth == 1;
+            let value =
+                if is_searched && argument.of.has_dimensions() { call(F::Flat, [value]) } else { value };
             if reads_as_synced { as_synced(value) } else { value }
         });
         let mut lowered = Vec::from_iter(lowered);
@@ -89,8 +93,10 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     /// Whether it makes a new value. Any other call passes an operand on, or reads it as tablets get it.
     pub fn computes_a_value(&self) -> bool {
         self.function().is_some_and(|it| {
-            let tests = it.compares() && it != F::Nullif || it != F::Case && it.tests_argument(0, 1);
-            tests || it.gives_number() || it.makes_text() || it == F::Hex && self.has_another_operator()
+            it.is_test()
+                || it.gives_number()
+                || it.makes_text()
+                || it == F::Hex && self.has_another_operator()
         })
     }
 

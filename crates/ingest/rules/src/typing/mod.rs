@@ -15,6 +15,7 @@
 mod bson;
 mod claims;
 mod flaws;
+mod letters;
 mod lower;
 mod storage;
 mod table;

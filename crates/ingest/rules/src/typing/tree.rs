@@ -2,11 +2,12 @@
 
 use bucketsync_model::Value;
 
+use super::letters::{Letters, depends_on_the_session};
 use super::storage;
 use super::table::{self, Entry, Operand};
 use super::types::{NULL, NUMBER, Origin, Sql, TEXT, Type};
 use crate::expr::{Expr, Function as F};
-use crate::source_types::ValueOptions;
+use crate::source_types::{Quirks, ValueOptions};
 
 /// What an expression's leaves stand for.
 pub trait Leaves<'t, Leaf> {
@@ -73,6 +74,12 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         }
     }
 
+    /// Whether MySQL sorts its values by the collation of the session.
+    pub fn is_sorted_by_the_session(&self) -> bool {
+        let operand = self.operand();
+        depends_on_the_session([&operand; 2], table::Comparison::Below)
+    }
+
     pub fn function(&self) -> Option<F> {
         if let Expr::Call(function, _) = self.expr { Some(*function) } else { None }
     }
@@ -120,6 +127,14 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
         is_binary_json: matches!(gives.sql, Sql::Json(_))
             && function != F::JsonEntries
             && any(|it| it.is_binary_json),
+        quirks: {
+            let all = values.clone().fold(Quirks::default(), |all, (_, it)| all.with(it.quirks));
+            Quirks {
+                is_compared_otherwise: passes_on && function != F::CastNumeric && all.is_compared_otherwise,
+                has_other_text: function.chooses() && all.has_other_text,
+            }
+        },
+        letters: Letters::of_call(function, operands),
         is_subject: false,
         may_be_subject: false,
         is_zero_null: false,

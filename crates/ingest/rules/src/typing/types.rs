@@ -2,8 +2,9 @@
 
 use bucketsync_model::{FarTime, Value};
 
+use super::letters::Letters;
 use crate::expr::{Collation, Folding};
-use crate::source_types::{ColumnType, SourceColumn, SourceTable, TypeModifier, ValueOptions};
+use crate::source_types::{ColumnType, Quirks, SourceColumn, SourceTable, TypeModifier, ValueOptions};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;
@@ -147,6 +148,7 @@ impl Database {
                 | TypeModifier::Scale(_)
                 | TypeModifier::Single
                 | TypeModifier::AsciiCase
+                | TypeModifier::FullCase
                 | TypeModifier::Composite
                 | TypeModifier::BinaryJson { .. },
             ) => Self::Postgres,
@@ -267,6 +269,9 @@ pub struct Type<'t> {
     pub is_running: bool,
     /// The most digits after the second that the source has in any column's time which it is made of.
     pub subsecond_digits: u8,
+    /// What the declarations of the columns that it is computed from add to their types. Only refusals depend on it.
+    pub quirks: Quirks,
+    pub(super) letters: Letters,
 }
 
 impl<'t> Type<'t> {
@@ -296,7 +301,9 @@ impl<'t> Type<'t> {
             (Sql::Time | Sql::Timestamp { .. }, _) => declared.unwrap_or(6),
             _ => of.subsecond_digits,
         };
-        let of = Self { column: Some(column), subsecond_digits, ..of };
+        let is_declared = database == Database::MySql && of.sql.is_number();
+        let quirks = if is_declared { column.quirks_of_a_number() } else { Quirks::default() };
+        let of = Self { column: Some(column), subsecond_digits, quirks, ..of };
         if column.is_nullable { of } else { of.never_null() }
     }
 
@@ -314,7 +321,7 @@ impl<'t> Type<'t> {
             C::Blob => (Sql::Blob, BLOB),
             C::Document => (Sql::Untyped(Origin::Field), UNKNOWN),
             C::Text | C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText => (Sql::Text, TEXT),
-            C::PaddedText(length) => (Sql::Padded(Some(*length)), TEXT),
+            C::PaddedText(length) => (Sql::Padded(Some(*length).filter(|it| *it > 0)), TEXT),
             C::Numeric => (Sql::Numeric(scale), TEXT),
             C::Uuid => (Sql::Uuid, TEXT),
             C::Date => (Sql::Date, TEXT),
@@ -427,6 +434,11 @@ impl<'t> Type<'t> {
         matches!(self.sql, Sql::Json(_) | Sql::Set)
     }
 
+    /// Whether it is an array of Postgres's in which only a further dimension gives an element that is an array.
+    pub fn has_dimensions(&self) -> bool {
+        matches!(self.sql, Sql::Array(element) if !matches!(element, ColumnType::Json | ColumnType::Array(_) | ColumnType::Other))
+    }
+
     pub fn is_array(&self) -> bool {
         matches!(self.sql, Sql::Array(_))
     }
@@ -455,6 +467,7 @@ impl<'t> Type<'t> {
             is_wide: self.is_wide || other.is_wide,
             has_many_digits: self.has_many_digits || other.has_many_digits,
             subsecond_digits: self.subsecond_digits.max(other.subsecond_digits),
+            quirks: self.quirks.with(other.quirks),
             ..if is_alike { self } else { Self::unknown().at(self.place) }
         }
     }

@@ -132,6 +132,18 @@ streams:
     assert!(
         matches!(&found[..], [only] if only.message.starts_with("`SELECT * FROM u WHERE NOT flag` still"))
     );
+
+    // A rollback and a start on empty disks give it the same buckets, in any style of config.
+    let block = config.replace(" {edition: 3}", "\n  edition: 3");
+    let (query, legacy) = (
+        "SELECT * FROM t WHERE NOT flag",
+        "bucket_definitions:\n  b:\n    data: [SELECT * FROM t WHERE NOT flag]",
+    );
+    for text in [config, &block, legacy, &stream(query), &self::config(1, query)] {
+        let resumed = Plan::compile_resumed(text, &Default::default()).unwrap();
+        assert_eq!(fingerprints(&resumed), fingerprints(&stored_by_0_4(text)), "{text}");
+        assert_ne!(fingerprints(&resumed), fingerprints(&compile(text)), "{text}");
+    }
 }
 
 #[test]

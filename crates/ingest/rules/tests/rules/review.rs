@@ -232,7 +232,13 @@ fn a_user_id_that_meets_a_number_is_named_as_a_difference() {
             "bucket_definitions: {{b: {{data: [SELECT * FROM t WHERE {filter}], parameters:
                 [SELECT n AS p FROM u WHERE owner = request.user_id(), SELECT request.user_id() AS p]}}}}"
         );
-        assert_eq!(is_named(&config), expected, "{filter}");
+        let is_told = |config: &str| findings(config).iter().any(|it| it.message.contains("the id '7'"));
+        assert_eq!(is_told(&config), expected, "{filter}");
+        for kind in ["integer", "text"] {
+            let advised = config
+                .replace("SELECT request.user_id()", &format!("SELECT CAST(request.user_id() AS {kind})"));
+            assert!(!is_told(&advised) && !is_named(&advised), "{advised}");
+        }
     }
 }
 
@@ -414,4 +420,18 @@ fn a_stored_config_that_is_now_refused_still_compiles_and_has_faults() {
         assert!(faults.iter().all(|it| plan.definitions()[it.definition].name == "s"), "{query}: {faults:?}");
     }
     compile(&plain("SELECT * FROM t WHERE id IN (SELECT n FROM mine) # a comment"));
+}
+
+#[test]
+fn totals_for_either_of_two_claims_need_that_value_in_their_id() {
+    let is_refused = |id: &str, filter: &str| {
+        let query = format!("SELECT {id} AS id, count(*) AS total FROM t WHERE {filter} GROUP BY owner, n");
+        Plan::check(&stream(&query)).is_err()
+    };
+    let either = "owner IN (auth.user_id(), auth.parameter('team'))";
+    assert!(is_refused("n", either));
+    assert!(
+        !is_refused("n || '.' || owner", either)
+            && !is_refused("n", "owner = auth.user_id() AND n IN (1, 2)")
+    );
 }

@@ -144,6 +144,13 @@ fn a_column_that_no_query_sends_is_sealed_in_service_too() {
 }
 
 #[test]
+fn a_query_of_the_last_rows_does_not_count_as_sending_all_their_values() {
+    let reports = format!("SELECT * FROM reports WHERE {MY_CREWS}");
+    let own = "SELECT * FROM members WHERE user_id = auth.user_id() ORDER BY id LIMIT 1";
+    assert!(is_sealed_in_service(&plan(&[&reports, own])));
+}
+
+#[test]
 fn a_directory_of_users_renames_no_bucket_in_service() {
     let mine = "org IN (SELECT org FROM users WHERE id = auth.user_id())";
     let plan = plan(&["SELECT id, name FROM users", &format!("SELECT * FROM docs WHERE {mine}")]);

@@ -356,3 +356,33 @@ streams:
         "mine"
     );
 }
+
+#[test]
+fn only_the_subscriptions_that_are_too_large_fail() {
+    let query = "SELECT * FROM t WHERE site IN subscription.parameter('sites')";
+    let plan = compile(&json!({"config": {"edition": 3}, "streams": {"s": {"query": query}}}).to_string());
+    let failed = |sizes: &[usize]| {
+        let sites =
+            |(nth, size): (usize, &usize)| json!({"sites": Vec::from_iter(nth * 1000..nth * 1000 + size)});
+        let parameters = Vec::from_iter(sizes.iter().enumerate().map(sites));
+        let subscriptions = parameters.iter().map(|it| bucketsync_rules::Subscription {
+            stream: "s",
+            parameters: it.as_object(),
+            override_priority: None,
+        });
+        let mut querier = plan.querier(&Default::default(), None, false, &Vec::from_iter(subscriptions));
+        querier
+            .reach_within_limits(
+                &plan,
+                bucketsync_rules::Limits { buckets: 100, lookup_results: 100 },
+                |_, _, _| {},
+            )
+            .unwrap();
+        Vec::from_iter(querier.streams(&plan)[0].errors.iter().filter_map(|it| it.subscription))
+    };
+    assert_eq!(failed(&[60, 120]), [1]);
+    assert_eq!(failed(&[60, 70]), [1]);
+    assert_eq!(failed(&[70, 60]), [0]);
+    assert_eq!(failed(&[30, 30, 30, 120, 5]), [3]);
+    assert_eq!(failed(&[[120; 10].as_slice(), &[60, 120, 5]].concat()), [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 11]);
+}

@@ -548,3 +548,17 @@ fn an_expiry_that_would_count_as_a_window_is_refused() {
         }
     }
 }
+
+#[test]
+fn a_number_is_not_read_as_the_date_that_its_digits_spell() {
+    let plan = compile(&stream("SELECT id FROM t WHERE at > now()"));
+    let outputs = |at: bucketsync_model::Value| {
+        let (mut count, row) = (0, [bucketsync_model::Value::Integer(1), at]);
+        plan.bind("public", "t", &["id", "at"])
+            .evaluate(&row, &mut Scratch::at(0), |_| count += 1)
+            .map(|()| count)
+            .ok()
+    };
+    assert_eq!(outputs(bucketsync_model::Value::Text("2099-01-01".into())), Some(1));
+    assert_eq!(outputs(bucketsync_model::Value::Integer(20990101)), None);
+}

@@ -116,3 +116,23 @@ fn a_lookups_new_rows_are_followed_for_a_user_with_two_spellings() {
         });
     assert_eq!(reached.unwrap().unwrap().buckets[0].parameters, "[2]");
 }
+
+#[test]
+fn an_id_does_not_stand_for_the_number_that_another_query_gives_for_the_same_parameter() {
+    let config = "bucket_definitions: {b: {data: [SELECT id FROM t WHERE crew = bucket.p], parameters:
+        [SELECT crew AS p FROM members WHERE text = request.user_id(), SELECT request.user_id() AS p]}}";
+    let world = World::of(config, tables());
+    assert_eq!([ids(&world, json!("7")), ids(&world, json!("1"))], ["a", ""]);
+}
+
+#[test]
+fn an_id_that_looks_like_a_path_reads_nobody_elses_member() {
+    let tables =
+        json!({"t": [{"id": "a", "crew": 1}], "crews": [{"id": 1, "acl": {"ann": "read", "$.bob": "read"}}]});
+    for (key, wanted) in [("auth.user_id()", ["a", "", "a"]), ("('$.' || auth.user_id())", ["a", "", ""])] {
+        let query =
+            format!("SELECT id FROM t WHERE crew IN (SELECT id FROM crews WHERE acl ->> {key} = 'read')");
+        let world = World::of(&stream(&query), tables.clone());
+        assert_eq!(["ann", "$.ann", "$.bob"].map(|it| ids(&world, json!(it))), wanted, "{key}");
+    }
+}

@@ -84,12 +84,19 @@ impl RowDecoder for Table {
         {
             return TypeModifier::AsciiCase;
         }
+        if self.columns[column].has_full_case {
+            return TypeModifier::FullCase;
+        }
         let scale = || name.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?.1.parse().ok();
         if name == "real" {
             TypeModifier::Single
         } else {
             scale().map_or(TypeModifier::None, TypeModifier::Scale)
         }
+    }
+
+    fn place_in_key(&self, column: usize) -> usize {
+        self.key_order.iter().position(|it| *it == self.columns[column].number).unwrap_or(usize::MAX)
     }
 
     /// An object that is newer than the description may be a transient one too.

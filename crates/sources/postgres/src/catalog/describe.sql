@@ -5,7 +5,11 @@
 WITH collations AS NOT MATERIALIZED (
     SELECT c.oid,
            CASE WHEN NOT collisdeterministic THEN 'Nondeterministic'
-                WHEN provider = 'i' OR provider = 'c' AND locale !~* '^(c|posix|c[.]utf-?8)$' THEN 'Linguistic' END AS kind,
+                WHEN provider = 'i' OR provider = 'c' AND locale !~* '^(c|posix|c[.]utf-?8)$'
+                  -- The bytes of any other encoding are not in the order of Unicode.
+                  OR pg_encoding_to_char(d.encoding) NOT IN ('UTF8', 'LATIN1', 'SQL_ASCII') THEN 'Linguistic' END AS kind,
+           provider = 'i' OR provider = 'b' AND coalesce(to_json(c) ->> 'colllocale', to_json(d) ->> 'datlocale') = 'PG_UNICODE_FAST'
+               AS has_full_case,
            -- The built-in provider keeps its locale in a column of its own.
            CASE provider WHEN 'c' THEN ctype
                          WHEN 'b' THEN coalesce(to_json(c) ->> 'colllocale', to_json(d) ->> 'datlocale')
@@ -69,6 +73,9 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                        attinhcount > 0 AS is_inherited, xmin::text::int8 AS writer,
                        CASE attcollation WHEN 100 THEN (SELECT kind FROM collations WHERE oid = 100)
                            ELSE (SELECT kind FROM collations WHERE oid = attcollation AND attcollation <> 0) END AS collation,
+                       CASE attcollation WHEN 100 THEN (SELECT has_full_case FROM collations WHERE oid = 100)
+                           ELSE (SELECT has_full_case FROM collations WHERE oid = attcollation AND attcollation <> 0)
+                           END IS TRUE AS has_full_case,
                        -- The text in JSON, an enum or the like has the default collation.
                        CASE WHEN attcollation = 100 OR attcollation = 0 AND (atttypid IN (114, 199, 3802, 3807) OR atttypid >= 16384)
                            THEN (SELECT has_ascii_case FROM collations WHERE oid = 100)

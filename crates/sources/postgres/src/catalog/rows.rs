@@ -115,6 +115,7 @@ struct AttributeRow {
     type_name: String,
     collation: Option<bucketsync_postgres_api::Collation>,
     has_ascii_case: bool,
+    has_full_case: bool,
     /// Empty, `s` for stored or `v` for virtual.
     generated: String,
     is_dropped: bool,
@@ -594,6 +595,11 @@ impl<'c> PgCatalog<'c> {
             inherited_columns: inherited_columns.collect(),
             ancestor_keys: self.ancestor_keys(table, &ancestors),
             is_key_presumed: presumed_key.is_some(),
+            key_order: self
+                .keys
+                .get(&table.oid)
+                .filter(|it| !it.columns.is_sorted())
+                .map_or(Vec::new(), |it| it.columns.clone()),
             identity: presumed_key.map_or(identity, ReplicaIdentity::Key),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,
             money_locale: columns
@@ -660,6 +666,7 @@ impl<'c> PgCatalog<'c> {
                 base_type_name: types.base_name(column.type_oid),
                 collation: column.collation,
                 has_ascii_case: column.has_ascii_case,
+                has_full_case: column.has_full_case,
                 ty: types.resolve(column.type_oid),
                 not_null: column.not_null,
                 is_backfilled: backfilled.contains(&column.name),

@@ -23,7 +23,11 @@ pub(super) fn check(tables: &mut Tables, rules: &Rules) -> Vec<TableId> {
         let has_numbers_as_key = key.is_none_or(|key| table.columns[key[0]].class != ColumnType::Uuid);
         // A partition that was renamed has two kinds of tenancy among its rows.
         let is_partition = !table.aliases.is_empty() && !table.relations().is_empty();
-        if rules.bind_each(table, &tracked.evolution).any(|(target, bound)| {
+        // Meanwhile two groups could write one row of totals, so its readers must wait.
+        if rules.bind_each(table, &tracked.evolution).any(|(_, bound)| bound.may_group_otherwise()) {
+            tracked.require(CopyReason::Repair, "an earlier release had other names for its groups");
+            checked.push(id);
+        } else if rules.bind_each(table, &tracked.evolution).any(|(target, bound)| {
             bound.computes()
                 || bound.may_name_rows_otherwise(is_sure, has_numbers_as_key)
                 || target.is_by_tenant && is_partition

@@ -97,7 +97,14 @@ pub(super) fn compile(
         }
         let route = route::route(branch, &values, &query.sources, planning, &mut Links(&mut builder));
         let origin = origin(of_user, report);
-        builder.grants.push(Grant { definition: homes, priority: 0, route, origin, is_split_off: false });
+        builder.grants.push(Grant {
+            definition: homes,
+            priority: 0,
+            route,
+            origin,
+            has_merged_keys: false,
+            is_split_off: false,
+        });
         Ok(())
     })?;
     reviewed.extend([of_homes, of_users]);

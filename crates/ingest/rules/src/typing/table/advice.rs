@@ -38,6 +38,16 @@ pub const TAILORED: Advice = (
     "give the column a collation such as `utf8mb4_0900_ai_ci`, `utf8mb4_unicode_ci` or `utf8mb4_bin`; \
      to compare bytes, put both sides in `hex(…)`",
 );
+pub const OF_THE_SESSION: Advice = (
+    "which MySQL compares under the collation of the session, and that is not known",
+    "to compare bytes, put both sides in `hex(…)`; to ignore case, in `hex(lower(…))`",
+);
+pub const HEX_IN_CAPITALS: Advice = (
+    OF_THE_SESSION.0,
+    "`hex` gives capitals, so write the other side in capitals too, or put it in `upper(…)`",
+);
+pub const TO_A_SCALE: Advice =
+    ("which MySQL compares only to its digits after the point", "write `CAST(COLUMN AS real)`");
 pub const KEEPS_ITS_TYPE: Advice = (
     "which keeps its JSON type beside another row, so the number 7 does not equal '7'",
     "cast the member to the other side's type, as in `CAST(doc ->> 'key' AS text)`",

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 
+use super::super::letters::depends_on_the_session;
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
@@ -199,6 +200,11 @@ impl Sides<'_, '_, '_> {
             _ if [self.a, self.b].iter().any(|it| matches!(it.of.sql, Sql::Unknown | Sql::Null)) => EXACT,
             _ if loses_digits(self.a, self.b) || loses_digits(self.b, self.a) => None,
             Comparison::Pattern => self.pattern(),
+            _ if let Some(sides) =
+                [self, self.mirrored()].into_iter().find(|it| it.is_compared_to_a_scale()) =>
+            {
+                sides.strays(advice::TO_A_SCALE)
+            }
             _ => self.row().or_else(|| self.mirrored().row().map(swapped)),
         };
         let can_read = |pair: &Pair| {
@@ -210,6 +216,15 @@ impl Sides<'_, '_, '_> {
             None => refusals::for_comparison(self.how, self.a, self.b, self.options),
         };
         Pair { flaw: Some(Flaw { harm: Harm::Strays, ..flaw }), ..Pair::default() }
+    }
+
+    /// Whether the first side's declaration can decide the outcome. It cannot beside a constant that the column would hold exactly.
+    fn is_compared_to_a_scale(self) -> bool {
+        let is_double = self.a.of.column.is_some_and(|it| it.type_name.starts_with("double"));
+        let is_held = self.b.constant.is_some()
+            && self.b.of.sql.is_number()
+            && (is_double || self.b.of.sql == Sql::Integer);
+        self.a.of.quirks.is_compared_otherwise && !(is_held && self.a.function.is_none())
     }
 
     /// An equality between rows, or with a request, that holds only for values of one type and spelling. That is safe where it grants.
@@ -376,6 +391,12 @@ impl Sides<'_, '_, '_> {
             |a: TextRules, b: TextRules| (a.case, a.inexact_collation()) > (b.case, b.inexact_collation());
         let blamed = if is_looser(self.b.of.text, self.a.of.text) { self.mirrored() } else { self };
         let constant = self.a.text().or(self.b.text());
+        if depends_on_the_session([self.a, self.b], self.how) {
+            let is_hex = [self.a, self.b].iter().any(|it| it.function == Some(F::Hex));
+            let advice = if is_hex { advice::HEX_IN_CAPITALS } else { advice::OF_THE_SESSION };
+            let harm = if self.is_on_a_node { Harm::IsStricter } else { Harm::GoesByBytes };
+            return self.is_stricter(harm, advice, None).or_else(|| self.strays(advice));
+        }
         if self.how.is_order() {
             return self.order_of_texts(rules, constant);
         }

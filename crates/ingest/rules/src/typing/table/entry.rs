@@ -39,7 +39,7 @@ impl<'e> Operand<'e, '_> {
     }
 
     /// Its choices, or else itself.
-    pub(super) fn values(&self) -> &[Self] {
+    pub fn values(&self) -> &[Self] {
         if self.choices.is_empty() { std::slice::from_ref(self) } else { &self.choices }
     }
 
@@ -98,6 +98,8 @@ pub enum Harm {
     OtherValue,
     /// A function may spell a value otherwise. That still tells values apart, so it may be an id.
     OtherSpelling,
+    /// The same, where the value is of use as it is. So it may be selected too.
+    IsOfPowerSync,
     /// It would fail on every row.
     Fails,
 }

@@ -2,9 +2,10 @@
 
 use bucketsync_model::Value;
 
+use super::super::letters::depends_on_the_session;
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice;
-use super::entry::{Entry, Flaw, Harm, Operand, Read, is_on_a_node};
+use super::entry::{Comparison, Entry, Flaw, Harm, Operand, Read, is_on_a_node};
 use crate::expr::{Collation, Function as F};
 use crate::source_types::{TypeModifier, ValueOptions};
 
@@ -44,7 +45,15 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (F::CastBlob | F::UuidBlob, _) => is_text.then(|| Entry::giving(Sql::Blob)),
         (F::Length, Sql::Blob) => Some(Entry::giving(Sql::Integer)),
         (F::Substring, Sql::Blob) => substring(Entry::of_type(first.of), operands),
-        (F::CastText, Sql::Blob) => Some(Entry::giving(Sql::Text).reading([Read::Through(&[F::Utf8])])),
+        (F::CastText, Sql::Blob) => {
+            let is_bytea = first.of.database == Database::Postgres && first.of.column.is_some();
+            let what =
+                "which Postgres writes in a form that depends on the session, and queries read as UTF-8";
+            let flaw = is_bytea.then(|| {
+                Flaw::of(&first.of, Harm::IsOfPowerSync, what, "write `hex(COLUMN)` or `base64(COLUMN)`")
+            });
+            Some(Entry { flaw, ..Entry::giving(Sql::Text).reading([Read::Through(&[F::Utf8])]) })
+        }
         // The plan's fit has a node read the source's text of a member that it extracts.
         (F::CastText, Sql::Untyped(Origin::Member)) if first.is_extracted_on_a_node() => {
             of_texts(function, operands).map(|entry| entry.reading([]))
@@ -142,7 +151,7 @@ fn is_a_count(operand: &Operand) -> bool {
 /// How a function of text gets an operand's text, if that is the text that the source has or that tablets get.
 pub fn as_text(of: &Type) -> Option<Read> {
     Some(match of.sql {
-        _ if of.is_bits || of.is_quoted => return None,
+        _ if of.is_bits || of.is_quoted || of.quirks.has_other_text => return None,
         Sql::Null | Sql::Quoted | Sql::Text | Sql::Uuid | Sql::Enum(_) | Sql::Integer | Sql::Numeric(_) => {
             Read::AsIs
         }
@@ -182,6 +191,7 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
         F::Instr if folds && texts.iter().any(|it| it.of.database == Database::MongoDb) => {
             reads.fill(Read::Through(&[F::Lower]))
         }
+        F::Instr if depends_on_the_session([&texts[0], &texts[1]], Comparison::Pattern) => return None,
         F::Instr if folds || rules.has_two_collations => return None,
         // What MySQL casts to text has the collation of the session.
         F::Instr
