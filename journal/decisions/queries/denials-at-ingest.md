@@ -33,7 +33,7 @@ Ingest's cost was not timed. Each such row is placed as a joined row is, and has
 ## What still counts against a user
 
 A unit in which 10,000 different users each hide a row has 10,000 classes. Filing each named row a second time, under one of K hashes of its class, would let a user take K buckets and
-open only the hashes that hold her own bans. It was not built. The dry run does not count classes, since only ingest knows them.
+open only the hashes that hold her own bans. It was not built, and `known_issue_other_users_denials_lock_a_user_out` shows the limit. The dry run does not count classes, since only ingest knows them.
 
 A table that is tied by `LIKE` has to be read whole. It used to be read *after* other tables that had no key either, so a nurse with one patient read everybody's 10,099. It now goes first.
 

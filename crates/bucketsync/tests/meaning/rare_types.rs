@@ -122,3 +122,35 @@ async fn text_of_no_column_is_compared_only_where_no_collation_matters_on_mysql(
     );
     assert_eq!(agreement_with_mysql(&served).await, [Some(true); 5]);
 }
+
+#[tokio::test]
+async fn a_half_second_is_rounded_up_and_odd_constants_are_refused() {
+    let server = Postgres::start().unwrap();
+    let table = r#"CREATE TABLE t (id int PRIMARY KEY, at timestamptz, kind "char"); INSERT INTO t VALUES (8, '1970-01-01 00:00:02.5Z', '7')"#;
+    let (client, copied) = postgres::copy(&server, table).await;
+    for test in items(
+        "extract(epoch FROM at)::bigint = 3; round(extract(epoch FROM at)) = 3; id >> 3 = 1; kind::text::integer = 7",
+    ) {
+        let query = format!("SELECT id FROM t WHERE {test}");
+        assert_eq!(copied.serve(&query).map(|it| it.ids), postgres::ask(&client, &query).await, "{test}");
+    }
+    for test in items(
+        "id >> 33 = 0; id >> -1 = 16; kind::integer = 7; at < '1970-01-01 00:00:60'; at < '1970-01-01 00:00:02.5000006'",
+    ) {
+        assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_choice_of_a_bit_and_a_path_with_a_space_are_refused_on_mysql() {
+    let server = MySql::start().unwrap();
+    server.sql("CREATE TABLE t (id int PRIMARY KEY, flags bit(4), doc json)").unwrap();
+    let copied = mysql::copy(&server).await;
+    let values =
+        ["ifnull(flags, 0)", "doc ->> '$. b'", "ifnull(CAST(flags AS integer), 0)", r#"doc ->> '$." b"'"#];
+    assert_eq!(
+        values.map(|it| copied.serve(&format!("SELECT id, {it} AS v FROM t")).is_some()),
+        [false, false, true, true]
+    );
+}

@@ -259,3 +259,22 @@ fn a_class_is_sealed_since_it_names_other_users() {
     assert_eq!(["ada", "bo"].map(|it| world.ids(&user(it))), ["b", "a b"]);
     assert!(!world.parameters(&user("bo")).concat().contains("ada"));
 }
+
+/// Each set of users who have hidden a row is a bucket for everybody else.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_other_users_denials_lock_a_user_out() {
+    let query = "SELECT * FROM t WHERE unit = auth.parameter('unit')
+        AND NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.t_id = t.id AND hidden.who = auth.user_id())";
+    let mut world = World::new(Plan::compile_joined(&stream(query)).unwrap());
+    let rows = (0..200).map(|id| json!({"id": id, "unit": 1})).collect_vec();
+    let hidden = (0..200).map(|id| json!({"t_id": id, "who": format!("user {id}")})).collect_vec();
+    world.fill(json!({"t": rows, "hidden": hidden}));
+    world.join(|| false);
+    let request = json!({"claims": {"sub": "ann", "unit": 1}});
+    assert_eq!(world.rows(&request).len(), 200);
+    assert!(
+        world.resolve_within(&request, Limits { buckets: 100, lookup_results: 100 }).is_ok(),
+        "known issue"
+    );
+}

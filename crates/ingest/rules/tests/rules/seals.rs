@@ -147,7 +147,7 @@ fn a_column_that_no_query_sends_is_sealed_in_service_too() {
 fn a_query_of_the_last_rows_does_not_count_as_sending_all_their_values() {
     let reports = format!("SELECT * FROM reports WHERE {MY_CREWS}");
     let own = "SELECT * FROM members WHERE user_id = auth.user_id() ORDER BY id LIMIT 1";
-    assert!(is_sealed_in_service(&plan(&[&reports, own])));
+    assert!(is_sealed_in_service(&plan(&[&reports, "SELECT id FROM members", own])));
 }
 
 #[test]

@@ -46,6 +46,10 @@ pub const HEX_IN_CAPITALS: Advice = (
     OF_THE_SESSION.0,
     "`hex` gives capitals, so write the other side in capitals too, or put it in `upper(…)`",
 );
+pub const ROUNDED_TIME: Advice = (
+    "beside which the source rounds a leap second, or a seventh digit of a second",
+    "write the time that is meant",
+);
 pub const TO_A_SCALE: Advice =
     ("which MySQL compares only to its digits after the point", "write `CAST(COLUMN AS real)`");
 pub const KEEPS_ITS_TYPE: Advice = (

@@ -106,6 +106,10 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
         {
             MIXED
         }
+        of if of.is_bits && choice.choices.iter().any(|it| !it.of.is_bits && it.of.sql != Sql::Null) => (
+            "which tablets get as a blob, beside a choice that is none",
+            "put the `BIT` in `CAST(… AS integer)`",
+        ),
         of if of.sql == Sql::Mixed && has(|it| it == Sql::Blob) && has(|it| it != Sql::Blob) => MIXED,
         of if !of.is_of_mysql()
             && has(|it| it.is_number())

@@ -654,6 +654,9 @@ impl Sides<'_, '_, '_> {
             {
                 EXACT
             }
+            (Timestamp { .. } | Time, Quoted) if spelling::is_rounded_up(constant) => {
+                self.strays(advice::ROUNDED_TIME)
+            }
             (Timestamp { .. } | Time, Quoted) => {
                 let written = spelling::as_written(constant, &a, options)?;
                 let written = if unzoned == Read::AsIs { &written } else { written.trim_end_matches('Z') };

@@ -43,6 +43,13 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
             "test each member by its name; for a key with a `*`, put it in double quotes",
         )
     });
+    let has_space = path.is_some_and(|it| it.split('"').step_by(2).any(|unquoted| unquoted.contains(' ')));
+    let flaw = flaw.or_else(|| {
+        let fix = "leave the space out; for a key with a space, put it in double quotes";
+        has_space.then(|| {
+            Flaw::new(Harm::OtherValue, "MySQL passes over a space in a path, and queries do not", fix)
+        })
+    });
     // Only a selector for which it can matter gets the flag, so that an upgrade checks no other table.
     let may_be_an_end = selector.of.sql == Sql::Integer
         && selector.constant.is_none_or(|it| matches!(it, Value::Integer(0 | -1)));

@@ -122,8 +122,14 @@ fn rounding<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -
         _ => (sql, read),
     };
     let entry = Entry::giving(sql).reading([read]);
-    let is_to_even = function == F::RoundTo && (sql == Real || database == Database::MongoDb);
+    let is_to_even = function == F::RoundTo
+        && (sql == Real && !is_exact_epoch(&operands[0]) || database == Database::MongoDb);
     Some(if is_to_even { entry.by(F::RoundHalfEven) } else { entry })
+}
+
+/// Postgres's `extract` gives a `numeric`.
+fn is_exact_epoch(value: &Operand) -> bool {
+    value.function == Some(F::Epoch) && value.of.database == Database::Postgres
 }
 
 /// A date less a date, or a date and a number of days.
@@ -151,6 +157,22 @@ fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) ->
         && !shifted.of.is_requested
     {
         return None;
+    }
+    // Each source has its own way with a count that is beyond the number's bits.
+    let bits = if database == Database::Postgres && !shifted.of.is_wide && !shifted.of.is_requested {
+        32
+    } else {
+        64
+    };
+    if matches!(function, F::ShiftLeft | F::ShiftRight)
+        && matches!(operands[1].constant, Some(Value::Integer(count)) if !(0..bits).contains(count))
+    {
+        let flaw = Flaw::new(
+            Harm::OtherValue,
+            "this shifts by more bits than the number has, or by a negative count",
+            "multiply or divide by a power of 2",
+        );
+        return Some(Entry { flaw: Some(flaw), ..Entry::giving(Sql::Integer) });
     }
     // MySQL reads a negative number's bits as unsigned. A mask that clears the sign makes that moot.
     let keeps_sign = |it: &Operand| !matches!(it.constant, Some(Value::Integer(0..))) && !it.of.is_requested;
@@ -205,6 +227,18 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
     {
         return Some(cast);
     }
+    if function == F::CastInteger
+        && value.function.is_none()
+        && value.of.column.is_some_and(|it| it.type_name == "\"char\"")
+    {
+        let flaw = Flaw::of(
+            &value.of,
+            Harm::OtherValue,
+            "whose cast gives its code in Postgres",
+            "write `CAST(COLUMN AS text)` first",
+        );
+        return Some(Entry { flaw: Some(flaw), ..Entry::giving(Integer) });
+    }
     let (sql, read) = match value.of.sql {
         Sql::Text | Sql::Padded(_) if function != F::Abs => (Sql::Text, Read::AsIs),
         Sql::Untyped(Origin::Member | Origin::Element | Origin::Field) if function != F::Abs => {
@@ -244,6 +278,7 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
         (F::CastNumeric, Single | Real) => Entry::giving(Decimal),
         (F::CastNumeric, _) if is_on_a_node => entry(if sql == Number { Number } else { Decimal }),
         (F::CastNumeric, _) => entry(Decimal).by(F::ExactAdd).appending(0),
+        (F::CastInteger, Real) if is_exact_epoch(value) => entry(Integer).by(F::Round),
         (F::CastInteger, Single | Real) => entry(Integer).by(F::RoundToEven),
         (F::CastInteger, Decimal) => entry(Integer).by(F::Round),
         // MySQL cuts the fraction off a member's text, and MongoDB off any number.

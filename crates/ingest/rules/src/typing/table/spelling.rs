@@ -155,3 +155,10 @@ pub fn starts_with_a_date(text: &str, how: Comparison) -> bool {
     let is_whole = text.len() >= DATE.len() || how != Comparison::Equality && [0, 4, 7].contains(&text.len());
     is_whole && starts_like(text, DATE)
 }
+
+/// Whether a time has a leap second, or more than six digits of a second. Queries cut those off, and the sources round them.
+pub fn is_rounded_up(time: &str) -> bool {
+    let Some(seconds) = time.split(':').nth(2) else { return false };
+    let fraction = seconds.split_once('.').and_then(|it| it.1.split(|it: char| !it.is_ascii_digit()).next());
+    seconds.starts_with("60") || fraction.is_some_and(|it| it.trim_end_matches('0').len() > 6)
+}
