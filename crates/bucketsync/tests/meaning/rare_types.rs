@@ -154,3 +154,18 @@ async fn a_choice_of_a_bit_and_a_path_with_a_space_are_refused_on_mysql() {
         [false, false, true, true]
     );
 }
+
+#[tokio::test]
+async fn a_group_whose_text_is_the_id_of_null_has_another_and_an_hstore_is_no_json() {
+    let server = Postgres::start().unwrap();
+    let table = "CREATE EXTENSION hstore; CREATE TABLE t (id bigint PRIMARY KEY, kind text, tags hstore);
+        INSERT INTO t (id, kind) VALUES (1, NULL), (2, '[null]'), (3, '[[null]]'), (4, 'null')";
+    let (_, copied) = postgres::copy(&server, table).await;
+    let ids = copied.serve("SELECT kind AS id, count(*) AS v FROM t GROUP BY kind").unwrap().ids;
+    assert_eq!(Vec::from_iter(ids), ["[[[null]]]", "[[null]]", "[null]", "null"]);
+    let tests = ["tags ->> 'k' = 'a'", "id * 1.0::float8 > 1", "id::float8 * 1.0::float8 > 1"];
+    assert_eq!(
+        tests.map(|it| copied.serve(&format!("SELECT id FROM t WHERE {it}")).is_some()),
+        [false, false, true]
+    );
+}

@@ -78,7 +78,7 @@ impl Plan {
     /// Those of the columns that its keys and results are made of.
     pub(crate) fn collations_in(&self, tables: &[SourceTable]) -> Collations {
         let mut all = Collations::new();
-        for selection in self.granting_selections() {
+        for selection in self.granting_selections().chain(self.selections().filter(|it| it.denies)) {
             let is_tenant = |column: &String| selection.table.tag.tenant_column.as_deref() == Some(column);
             for column in matched(selection).flat_map(columns_in) {
                 for table in tables.iter().filter(|it| selection.table.reads(it) && !it.has_documents()) {
@@ -122,10 +122,14 @@ impl Plan {
         };
         let values = self.granting_selections().flat_map(matched);
         let mut rules = HashMap::<Name, Rule>::from_iter(values.map(|it| (name(it), rule_of(it))));
-        // A choice among constants takes the collation of the other row's text.
+        // A choice among constants, or a member's cast, takes the collation of the other row's text.
         for (result, key) in self.matched_by_nodes() {
+            let is_made = |it: &Expr<Field>| {
+                matches!(it.as_literal(), Some(Value::Text(_))) || it.calls(F::CastText) && it.extracts_json()
+            };
             if rule_of(key).is_none()
-                && key.1.any_choice(&|it| matches!(it.as_literal(), Some(Value::Text(_))))
+                && key.0.table.tag.name == result.0.table.tag.name
+                && key.1.any_choice(&is_made)
             {
                 rules.entry(name(key)).and_modify(|it| *it = both(*it, rule_of(result)));
             }
@@ -154,11 +158,17 @@ impl Plan {
             let is_link = links.contains(&nth) || matches!(definition.role(), Some(Role::Direct { .. }));
             definition.selections.iter().map(move |it| (it, is_link))
         });
-        let all = Vec::from_iter(of_definitions.map(|(of, is_link)| Spellings {
-            keys: of.keys.iter().map(|it| spelling((of, it))).collect(),
-            results: of.results().iter().map(|it| spelling((of, it))).collect(),
-            parameters: self.parameters_of(of).into_iter().map(spelling).collect(),
-            has_spelt_results: is_link,
+        let all = Vec::from_iter(of_definitions.map(|(of, is_link)| {
+            Spellings {
+                keys: of.keys.iter().map(|it| spelling((of, it))).collect(),
+                results: of
+                    .results()
+                    .iter()
+                    .map(|it| if of.denies { rule_of((of, it)).flatten() } else { spelling((of, it)) })
+                    .collect(),
+                parameters: self.parameters_of(of).into_iter().map(spelling).collect(),
+                has_spelt_results: is_link && !of.denies,
+            }
         }));
         for (selection, own) in self.definitions.iter_mut().flat_map(|it| &mut it.selections).zip(all) {
             selection.spellings = own;
@@ -247,7 +257,7 @@ fn spelt_equality(
 #[derive(Clone, Copy)]
 struct Tests<'a> {
     definitions: &'a [Definition],
-    /// The columns of the tree that the route is a round of.
+    /// For each value that the route of a tree or a denial is given.
     arguments: &'a [Option<Spelling>],
     /// The values that a synced row's collated text equals.
     given: &'a [(Expr<Slot>, Spelling)],
@@ -266,7 +276,15 @@ impl Tests<'_> {
                         Tests { definitions: self.definitions, arguments, given: &[] }.spell(it)
                     });
                 }
-                Step::Each(_) | Step::Lookup { .. } | Step::Unless(_) => {}
+                Step::Unless(denials) => {
+                    for denial in denials {
+                        let arguments =
+                            &Vec::from_iter(denial.arguments.iter().map(|it| self.of(it, &before)));
+                        Tests { definitions: self.definitions, arguments, given: &[] }
+                            .spell(&mut denial.route);
+                    }
+                }
+                Step::Each(_) | Step::Lookup { .. } => {}
             }
         }
     }

@@ -69,10 +69,9 @@ impl Plan {
             Vec::from_iter(self.definitions[definition].selections.iter().map(|of| {
                 let values = || of.keys.iter().chain(of.results()).map(|it| (of, it)).enumerate();
                 let is_in_both = |it: &Computed| {
-                    !is_marked(it)
-                        && !of.denies
-                        && !(self.has_bson_type(*it) && keeps_one_bucket(*it))
-                        && in_both.contains(&name(*it))
+                    let is_spelt_once =
+                        is_marked(it) || of.denies || self.has_bson_type(*it) && keeps_one_bucket(*it);
+                    !is_spelt_once && in_both.contains(&name(*it))
                 };
                 Lookalikes {
                     marked: values().filter(|it| is_marked(&it.1)).map(|it| it.0).collect(),

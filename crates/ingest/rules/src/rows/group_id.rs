@@ -44,6 +44,14 @@ impl Binder<'_> {
                 vec![Expr::Call(F::Concat, vec![Expr::text("["), array]), Expr::text("]")],
             );
         }
+        // Text such as `[null]` gains another pair of brackets.
+        if is_alone && follows_free_text {
+            let spelt = text(id.expr.clone());
+            let within = Expr::Call(F::Trim, vec![spelt.clone(), Expr::text("[]")]);
+            let tests = [(F::Equal, within), (F::NotEqual, spelt)]
+                .map(|(test, it)| Expr::Call(test, vec![it, Expr::text("null")]));
+            doubts.push(Expr::Call(F::And, tests.into()));
+        }
         let own = Expr::Call(F::Coalesce, vec![id.expr, array.clone()]);
         let expr =
             doubts.into_iter().fold(own, |own, doubt| Expr::Call(F::Case, vec![doubt, array.clone(), own]));

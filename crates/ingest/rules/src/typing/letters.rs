@@ -56,6 +56,10 @@ impl Letters {
         }
     }
 
+    fn are_of_one_case(self) -> bool {
+        !(self.beyond_ascii || self.small && self.capital)
+    }
+
     fn with(self, other: Self) -> Self {
         Self {
             small: self.small || other.small,
@@ -88,6 +92,9 @@ pub fn depends_on_the_session(sides: [&Operand; 2], how: Comparison) -> bool {
         });
     }
     let [a, b] = sides.map(Letters::of);
-    let both = a.with(b);
-    a != Letters::NONE && b != Letters::NONE && (both.beyond_ascii || both.small && both.capital)
+    a != Letters::NONE && b != Letters::NONE && !a.with(b).are_of_one_case()
+}
+
+pub fn is_in_one_case(value: &Operand) -> bool {
+    Letters::of(value).are_of_one_case()
 }

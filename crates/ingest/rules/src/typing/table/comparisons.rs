@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::super::letters::depends_on_the_session;
+use super::super::letters::{depends_on_the_session, is_in_one_case};
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
@@ -394,7 +394,10 @@ impl Sides<'_, '_, '_> {
         if depends_on_the_session([self.a, self.b], self.how) {
             let is_hex = [self.a, self.b].iter().any(|it| it.function == Some(F::Hex));
             let advice = if is_hex { advice::HEX_IN_CAPITALS } else { advice::OF_THE_SESSION };
-            let harm = if self.is_on_a_node { Harm::IsStricter } else { Harm::GoesByBytes };
+            // A claim has to be spelt as a row's text is, where that is in one case.
+            let is_plain = self.is_on_a_node
+                && [self.a, self.b].iter().all(|it| it.of.is_requested || is_in_one_case(it));
+            let harm = if is_plain { Harm::IsStricter } else { Harm::GoesByBytes };
             return self.is_stricter(harm, advice, None).or_else(|| self.strays(advice));
         }
         if self.how.is_order() {

@@ -10,6 +10,11 @@ use crate::expr::json::Extract;
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let json = &operands[0];
     let origin = json.of.origin()?;
+    if json.of.column.is_some_and(|it| it.type_name.rsplit('.').next() == Some("hstore")) {
+        let fix = "keep the value in a column of its own, or in one of type `jsonb`";
+        let flaw = Flaw::of(&json.of, Harm::Fails, "which is no JSON", fix);
+        return Some(Entry { flaw: Some(flaw), ..Entry::giving(Sql::Unknown) });
+    }
     let within = |sql| Entry::of_type(Type { text: json.of.text_within(), ..Type::new(sql, 0) });
     let Some(extraction) = function.extraction() else {
         return Some(match function {
