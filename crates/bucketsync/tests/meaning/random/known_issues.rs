@@ -150,7 +150,7 @@ async fn a_grant_follows_the_collation_on_mysql() {
         varchar(9) | 'ánn' | a = auth.user_id() AND a = upper(auth.user_id()) | none
         varchar(9) | 'A' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a NOT IN auth.parameter('words')) | none
         json | '[\"Ann\"]' | CAST(a ->> '$[0]' AS text) = auth.user_id() | refused
-        json, b varchar(9) | '[\"Ann\"]', 'ANN' | CAST(a ->> '$[0]' AS text) IN (SELECT o.b FROM t AS o) | none
+        json, b varchar(9) COLLATE utf8mb4_general_ci | '[\"Ann\"]', 'ANN' | CAST(a ->> '$[0]' AS text) IN (SELECT o.b FROM t AS o) | none
         varchar(9) | 'Ann' | id IN (SELECT o.id FROM t AS o WHERE o.a LIKE auth.user_id()) | none
         varchar(9), b varchar(9) | 'Ann', 'x' | a = auth.user_id() AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.b = auth.user_id()) | none
         varchar(9), b varchar(9) | 'Ann', 'ANN' | a = auth.user_id() AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.b = auth.user_id()) | none
