@@ -584,6 +584,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Half of a transaction that MongoDB had lost was published](bugs/mongodb/bug-half-a-lost-transaction-was-published.md) | Fixed | 0.5.1 |
 | [On MongoDB, narrowing a join by a parameter makes a string match an ObjectId again](bugs/mongodb/bug-mongodb-narrowed-join-matches-an-objectid-again.md) | Open | |
 | [On MongoDB, `nullif` of a claim matches nothing, so a denial by it withholds nothing](bugs/mongodb/bug-mongodb-nullif-of-a-claim-lifts-a-denial.md) | Fixed | 0.5.1 |
+| [On MongoDB, a reference that is stored in two types split its group](bugs/mongodb/bug-a-group-was-split-by-its-keys-spelling.md) | Fixed | 0.5.1 |
+| [On MongoDB, a `sub` that is a number had no order beside a field](bugs/mongodb/bug-a-numeric-user-id-had-no-order.md) | Fixed | 0.5.1 |
 
 ### Several sources: bugs
 
@@ -741,6 +743,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A user's id gained rows with no warning](bugs/queries/bug-a-user-id-gained-rows-with-no-warning.md) | Fixed | 0.5.1 |
 | [On MySQL, a grant or a join left out the rows that the collation matches](bugs/queries/bug-mysql-grant-misses-another-case.md) | Fixed | 0.5.1 |
 | [A second look at a lookup was counted although it was not made](bugs/queries/bug-second-looks-were-counted-twice.md) | Fixed | 0.5.1 |
+| [A denial by a claim's text also took a member that has a fraction](bugs/queries/bug-a-denial-by-text-took-a-member-with-a-fraction.md) | Fixed | 0.5.1 |
+| [A user's id that starts with `$` read another user's entry](bugs/queries/bug-a-user-id-was-read-as-a-path.md) | Fixed | 0.5.1 |
+| [A constant number and constant text were compared as in SQLite](bugs/queries/bug-constants-of-two-types-were-compared-as-in-sqlite.md) | Fixed | 0.5.1 |
+| [Ties at a limit went by the table's order of a key's columns](bugs/queries/bug-ties-went-by-the-tables-order-of-a-key.md) | Fixed | 0.5.1 |
+| [Totals for either of two claims shared an id](bugs/queries/bug-totals-of-two-claims-shared-an-id.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
@@ -1005,6 +1012,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A node whose tablets' threads hung passed its probes](bugs/serving/bug-hung-threads-passed-the-probes.md) | Fixed | 0.5.1 |
 | [Behind the shipped HAProxy config, tablets that read steadily were dropped as stalled](bugs/serving/bug-slow-tablets-behind-haproxy-passed-for-stalled.md) | Fixed | 0.5.1 |
 | [An urgent bucket overwrote the last query's row in the stock SDK, for good](bugs/serving/bug-an-urgent-bucket-overwrote-the-last-querys-row.md) | Fixed | 0.5.1 |
+| [A subscription that was too large took others down with it](bugs/serving/bug-a-large-subscription-failed-others.md) | Fixed | 0.5.1 |
 
 ### Write checkpoints: bugs
 
@@ -1153,3 +1161,4 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Known bugs of 0.5.0](bugs/reviews/known-bugs-of-0-5-0.md) | See the entry | |
 | [Promises of bucketsync 0.5.0](bugs/reviews/promises-of-0-5-0.md) | See the entry | |
 | [What came of the testers' leads on several sources and bulk jobs](bugs/reviews/leads-on-sources-and-bulk-jobs.md) | See the entry | |
+| [The leads on queries that the testers of 0.5.0 left](bugs/reviews/leads-on-queries-of-0-5-0.md) | See the entry | |
