@@ -44,7 +44,7 @@ pub struct Soak {
     #[arg(long, requires = "shards", conflicts_with = "source")]
     moves: bool,
     /// Also put an import, a backfill or a purge into a transaction every few seconds
-    #[arg(long, conflicts_with_all = ["source", "fieldline", "shards", "migrations"])]
+    #[arg(long, conflicts_with_all = ["source", "fieldline", "shards"])]
     bulk: bool,
     /// Fixes the faults and the transactions, but not their timing [default: random]
     #[arg(long)]

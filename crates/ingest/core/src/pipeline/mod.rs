@@ -399,7 +399,9 @@ impl Pipeline {
     /// Every source must have been reviewed.
     fn tend_deploys(&mut self) -> Result {
         let Self { writer, cluster, sources, .. } = self;
-        let mut is_in_order = true;
+        // A config may give new access to a moving tenant's rows, which its new home may have revoked.
+        let is_hiding = writer.moves.are_exposed && writer.tenants().is_some_and(|it| it.are_served);
+        let mut is_in_order = !is_hiding || writer.moves.all.values().all(|it| it.unhidden.is_none());
         // Grants that were written before may have overtaken the rows' revocations too.
         let moment = cluster.deploys.awaited_sources().map(|(_, it)| it).next();
         let moment = moment.and(moment.max(self.unordered_until));

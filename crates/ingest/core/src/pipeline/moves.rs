@@ -65,8 +65,12 @@ impl Pipeline {
             while self.advance_move(&tenants, tenant, &mut chunks)? {}
         }
         tenants.shards.iter().for_each(|&id| self.copy_tenants(id));
-        let is_unread =
-            |it: &Move| matches!(it.stage, Stage::Opened | Stage::Approaching(_) | Stage::Copying(_));
+        let is_unread = |it: &Move| {
+            matches!(
+                it.stage,
+                Stage::Opened | Stage::Approaching(_) | Stage::Copying(_) | Stage::AwaitingDeploy(_)
+            )
+        };
         let unread = self.writer.moves.all.iter().filter(|(_, it)| is_unread(it));
         self.writer.moves.oldest_unread =
             unread.min_by_key(|(_, it)| it.opened_at).map(|(tenant, _)| *tenant);

@@ -144,7 +144,7 @@ pub struct Moves {
     pub all: BTreeMap<TenantId, Move>,
     /// Whether some tablet could be served by a row that its tenant's new home has revoked.
     pub are_exposed: bool,
-    /// The oldest of those that are under way, and whose new home has rows that have yet to be read.
+    /// The oldest of those whose new home is a shard with rows that have yet to reach the served buckets.
     pub oldest_unread: Option<TenantId>,
     /// Since when no table has needed a copy under the present rules.
     pub filled_since: Option<Instant>,

@@ -55,8 +55,9 @@ impl Writer {
         for tenant in self.tenants_in(set).unique().collect_vec() {
             let sets = &mut self.moves.all.get_mut(&tenant).expect("it is moving").sets;
             joined += usize::from(!sets.contains(&pool));
-            sets.retain(|it| ![set, pool].contains(it));
-            sets.push(pool);
+            // A later commit may have moved it again, and that one's set stays the last.
+            sets.retain(|&it| it != pool);
+            sets.iter_mut().filter(|it| **it == set).for_each(|it| *it = pool);
             self.store_move(tenant);
         }
         let set = self.moves.sets.remove(&set).expect("it is open");
