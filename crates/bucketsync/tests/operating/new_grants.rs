@@ -83,18 +83,20 @@ async fn a_new_member_of_a_dead_shards_tenant_waits_only_until_it_moves_or_she_l
     ed.reach(leader, &[(2, "old")]).await;
 }
 
-/// The move takes many checkpoints to find the buckets of so large a tenant.
+/// The move takes many checkpoints to find the buckets of so large a tenant, unless they are named by the tenant alone.
 #[tokio::test]
 async fn a_new_member_gets_no_revoked_row_of_a_tenant_that_has_just_lost_its_home() {
     let (directory, s1) = (directory_of_tenants(), shard(1));
     let filler = "CREATE TABLE logs (id int PRIMARY KEY, crew text NOT NULL);
-        INSERT INTO logs SELECT n, 'north' FROM generate_series(1, 150000) n; DELETE FROM jobs WHERE id = 2";
+        INSERT INTO logs SELECT n, 'north' FROM generate_series(1, 150000) n; DELETE FROM jobs WHERE id = 2;
+        ALTER TABLE jobs ADD owner text DEFAULT 'cy'";
     s1.sql(filler).unwrap();
     let proxy = Proxy::start(s1.address()).await.unwrap();
-    let rules = [RULES, "  logs:\n    query: SELECT * FROM logs", TENANTS].concat();
+    let rules =
+        [RULES.trim_end(), " AND owner = auth.user_id()\n  logs:\n    query: SELECT * FROM logs", TENANTS]
+            .concat();
     let cluster = start_on(1, &rules, &[&directory, &s1], Some(&proxy)).await;
     let (node, mut cy) = (cluster.node(0), Watcher::new(&cluster, "cy"));
-    Watcher::new(&cluster, "ada").reach(node, &[(1, "old")]).await;
     cy.reach(node, &[]).await;
 
     proxy.stall(true);
