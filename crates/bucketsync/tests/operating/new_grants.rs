@@ -140,6 +140,9 @@ async fn new_times_for_a_grant_or_a_ban_wait_for_no_shard_but_other_terms_do() {
     di.reach(node, &ALL_OLD[..2]).await;
     let never_due = tokio::time::timeout(Duration::from_secs(1), cy.reach(node, &ALL_OLD[..2])).await;
     assert!(never_due.is_err(), "{:?}", cy.shown);
+    directory.sql("UPDATE members SET till = '2102-01-01Z' WHERE user_id = 'cy'").unwrap();
+    directory.sql("DELETE FROM members WHERE user_id = 'cy'").unwrap();
+    cy.reach(node, &[]).await;
 }
 
 /// Ada joins a new crew fifty times a second, while `s1` is a second away.

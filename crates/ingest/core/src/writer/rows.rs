@@ -187,7 +187,7 @@ impl SourceWriter<'_> {
     fn push_put<'a>(&mut self, old: Option<Live<'a>>, output: Output<'a>) -> Live<'a> {
         let Output { place, bucket, row, digest, .. } = output;
         let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
-        self.note_op(RowChange { place: &place, replaced: old.map(|it| it.put.id), new: Some(row.data) });
+        self.note_op(RowChange { place: &place, replaced: old.as_ref(), new: Some(row.data) });
         if let Some(drift) = &mut self.intake_mut().since_verified {
             drift.note(place.definition, bucket, old.map(|old| old.put.digest), Some(digest));
         }
@@ -201,7 +201,7 @@ impl SourceWriter<'_> {
         target: &Target,
         table: &str,
         row: (Key, Option<Tenancy>),
-        Live { place, put, born }: &Live,
+        live @ Live { place, put, born }: &Live,
     ) {
         let (prefix, key) = (target.prefix.as_str(), target.subkey(row, place.hides_key, self.state.seed));
         if let Some(drift) = &mut self.intake_mut().since_verified {
@@ -225,7 +225,7 @@ impl SourceWriter<'_> {
             data: "",
         };
         batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
-        self.note_op(RowChange { place, replaced: Some(put.id), new: None });
+        self.note_op(RowChange { place, replaced: Some(live), new: None });
     }
 }
 

@@ -9,7 +9,7 @@ use bucketsync_rules::GrantOrder;
 
 use super::{Grant, SourceSet};
 use crate::api::sources::Sources;
-use crate::index::record::OutputKey;
+use crate::index::record::{Live, OutputKey};
 use crate::rows::rules::Rules;
 use crate::writer::{SourceWriter, Writer};
 
@@ -17,7 +17,7 @@ use crate::writer::{SourceWriter, Writer};
 #[derive(Clone, Copy)]
 pub struct RowChange<'a> {
     pub place: &'a OutputKey<'a>,
-    pub replaced: Option<OpId>,
+    pub replaced: Option<&'a Live<'a>>,
     pub new: Option<&'a str>,
 }
 
@@ -33,7 +33,7 @@ impl SourceWriter<'_> {
     /// The op that was last pushed has made this change.
     pub(in crate::writer) fn note_grant(&mut self, RowChange { place, replaced, new }: RowChange) {
         let Some(orders) = self.intake().grant_orders.get(&place.definition).cloned() else { return };
-        let is_retimed = self.note_terms(&orders, replaced, new);
+        let is_retimed = self.note_terms(&orders, replaced.map(|it| it.put.id), new);
         let gives_access = |Order { planned, .. }: &&Order| match planned.is_denial {
             true => replaced.is_some() && !(is_retimed && new.is_some_and(|it| planned.is_in_force(it))),
             false => new.is_some() && !is_retimed,
@@ -47,12 +47,13 @@ impl SourceWriter<'_> {
             }
             is_revocable &= !order.planned.is_denial;
         }
-        replaced.filter(|_| !is_retimed).inspect(|&op| self.revoke_grant(op));
+        replaced.filter(|_| !is_retimed).inspect(|it| self.revoke_grant(it.born));
         let target = self.intake().rules.target(place.definition);
         if let Some(target) = target.filter(|_| !sources.is_empty() || !tenants.is_empty()) {
             let bucket = [&target.prefix, place.parameters.as_str()].concat();
             let grant = Grant { bucket, sources: self.numbers_of(&sources), tenants, is_revocable };
-            self.add_grant(grant);
+            let op = replaced.filter(|_| is_revocable).map_or(self.batch.last_id(), |it| it.born);
+            self.add_grant(op, grant);
         }
     }
 

@@ -60,7 +60,7 @@ struct GrantSet {
     until: Instant,
     /// Whether markers have been asked for. It then takes no more ops, or it might never end.
     is_sealed: bool,
-    /// By their ops. `None` if they are not listed.
+    /// By their ops, or if revocable by the one that brought the row into its lookup. `None` if they are not listed.
     grants: Option<BTreeMap<OpId, Grant>>,
     has_lost_some: bool,
     sorted_at: Instant,
@@ -139,10 +139,10 @@ impl Writer {
         sources.iter().map(|&id| self.state.sources[id].tables.source_number()).collect()
     }
 
-    /// The op that was last pushed has made it.
-    fn add_grant(&mut self, grant: Grant) {
+    /// The op that was last pushed has made it. It is listed under `op`.
+    fn add_grant(&mut self, op: OpId, grant: Grant) {
         let (awaited, now) = (self.sources_with_a_say(&grant), self.now.instant);
-        let (op, end, grants) = (self.batch.last_id(), self.batch.op_count(), &mut self.grants);
+        let (end, grants) = (self.batch.op_count(), &mut self.grants);
         let is_listed = grants.listed_bytes + grant.bytes() <= MOST_LISTED_BYTES;
         let suits =
             |it: &GrantSet| !it.is_sealed && it.awaited == awaited && it.grants.is_some() == is_listed;
@@ -161,7 +161,7 @@ impl Writer {
         }
     }
 
-    /// The access that this op gave has ended.
+    /// The row that this op brought into its lookup no longer gives the access that it did.
     fn revoke_grant(&mut self, op: OpId) {
         let Grants { sets, listed_bytes, is_stored, .. } = &mut self.grants;
         for GrantSet { grants, has_lost_some, .. } in sets {
