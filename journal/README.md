@@ -643,6 +643,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A shard that once awaited a deploy was dropped by a rollback, and kept empty disks from starting](bugs/several-sources/bug-shard-awaited-a-deploy-for-ever.md) | Fixed | 0.5.1 |
 | [A shard's table got other ids, or more columns beside a mask, than the query had elsewhere](bugs/several-sources/bug-shards-shared-neither-ids-nor-lost-names.md) | Fixed | 0.5.1 |
 | [After a restore to before a shard's removal and a deploy, `deploy` and `sources remove` each waited for the other](bugs/several-sources/bug-deploy-and-removal-waited-for-each-other.md) | Fixed | 0.5.1 |
+| [A grant whose times had changed still waited for a dead shard after it was revoked](bugs/several-sources/bug-a-retimed-grant-waited-after-its-revocation.md) | Open | |
 
 ### Schema changes: bugs
 
