@@ -5,6 +5,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bucketsync_ingest::{Deposed, Log, RowIndex};
+use bucketsync_model::BatchBuilder;
+use bucketsync_row_index::Changes;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
@@ -47,6 +49,12 @@ impl Disks {
         };
         entries.iter().cloned().for_each(|entry| disks.commit(entry));
         Arc::new(disks)
+    }
+
+    /// Changes values of the row index with no op, as a bug might. No leader may be running.
+    pub fn plant(&self, changes: Changes) {
+        let (batch, _) = BatchBuilder::new(self.model.lock().last_id).finish(false, 0).unwrap();
+        self.commit((batch, changes.finish().into()));
     }
 
     pub fn is_stalled(&self) -> bool {

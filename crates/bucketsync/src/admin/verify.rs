@@ -37,7 +37,7 @@ pub struct Verdict {
     pub passed: bool,
     pub source: VerifyReport,
     pub nodes: Vec<NodeVerdict>,
-    /// The prefixes whose buckets differ from the row index on every node. A repair gives them new names.
+    /// The prefixes whose buckets differ from the row index on every node, or that are [unsound](VerifyReport::unsound). A repair gives them new names.
     #[serde(default)]
     pub damaged: BTreeSet<String>,
     /// Read replicas that were stopped or have long been silent, and so were not checked.
@@ -113,6 +113,7 @@ async fn compare(node: &Arc<Node>, names: &[String], repair: bool) -> Result<Ver
         source.differences.extend(strays);
         (source.rows_differing, source.repaired) = (source.rows_differing + surplus, false);
     }
+    damaged.extend(source.unsound.iter().cloned());
     let rows_match = (source.rows_differing == 0 || source.repaired) && source.problems.is_empty();
     Ok(Verdict {
         passed: rows_match && nodes.iter().all(|node| node.problems.is_empty()),

@@ -53,9 +53,7 @@ fn describe(Verdict { source, nodes, damaged, away, .. }: &Verdict) -> String {
     parts.extend(source.problems.iter().map(|problem| format!("Problem: {}\n", problem.message)));
     let remedy = if source.repaired { "They were built again" } else { "A repair builds them again" };
     parts.extend(damaged.iter().map(|prefix| {
-        format!(
-            "The buckets of {prefix} differ from the row index. {remedy}, and tablets download them anew.\n"
-        )
+        format!("The buckets of {prefix} are damaged. {remedy}, and tablets download them anew.\n")
     }));
     if !source.differences.is_empty() {
         let rows = source.differences.iter().map(|row| {

@@ -117,6 +117,10 @@ impl Key {
     pub const CONFIGS: RangeInclusive<Self> = Self::config(0)..=Self::config(u64::MAX);
     /// The records of every table.
     pub const RECORDS: RangeInclusive<Self> = Self::from_bits(RECORD)..=Self::last(KEPT - 1);
+    /// Each [`Key::link`].
+    pub const LINKS: RangeInclusive<Self> = Self::from_bits(LINK)..=Self::last(LINK | WITHIN_KIND);
+    /// Each [`Key::group`].
+    pub const GROUPS: RangeInclusive<Self> = Self::from_bits(GROUP)..=Self::last(GROUP | WITHIN_KIND);
     /// Each [`Key::deleted`].
     pub const DELETED: RangeInclusive<Self> = Self::from_bits(DELETED)..=Self::last(DELETED | WITHIN_KIND);
     /// Each [`Key::deferred`].

@@ -75,7 +75,7 @@ pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity, sql_name};
 pub use dialect::Revision;
 pub use expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
 pub use expr::{Collation, Folding, IcuRules, Spelling, Tailoring};
-pub use groups::{GroupMember, GroupPlan, Totals, TotalsRow};
+pub use groups::{GroupMember, GroupPlan, RESIDUE_MODULUS, Totals, TotalsRow};
 pub use leaves::{TablePattern, Tag};
 pub use plan::anti_joins::{MAX_CLASS_BYTES, MAX_CLASS_ROWS};
 pub use plan::joins::{Hop, QueryPlan, Role, as_key_parts};

@@ -65,6 +65,7 @@ pub trait Snapshot: Send + Sync {
     async fn estimated_rows(&self, tables: &[&Table]) -> Result<u64>;
 
     /// Rows in chunks of about a thousand and in no order, on up to this many connections. An error is the stream's last item.
+    /// The snapshot must still be readable after a stream that is dropped before its end.
     async fn read(
         &self,
         selection: &Selection<'_>,

@@ -81,6 +81,7 @@ impl AnySnapshotter for Snapshotter {
             current,
             contents,
             statements,
+            reads: Default::default(),
         }))
     }
 }
@@ -94,6 +95,8 @@ struct Snapshot {
     contents: Arc<Executed>,
     /// The stream's count of statements when it was taken.
     statements: u64,
+    /// A read that is dropped goes on to the end of its query, which leaves the connection fit for the next. These end it with the snapshot.
+    reads: parking_lot::Mutex<Vec<Arc<AbortOnDropHandle<()>>>>,
 }
 
 #[async_trait]
@@ -156,6 +159,9 @@ impl AnySnapshot for Snapshot {
             // The end is marked, so that a task that has died does not pass for a whole table.
             _ = chunks.send(outcome.map(|()| None)).await;
         }));
+        let (task, mut reads) = (Arc::new(task), self.reads.lock());
+        reads.retain(|it| !it.is_finished());
+        reads.push(task.clone());
         let mut has_ended = false;
         Ok(futures::stream::poll_fn(move |context| {
             let _task = &task;
@@ -398,7 +404,7 @@ impl Scan {
         conditions: Vec<String>,
         chunks: &Chunks,
     ) -> Result<()> {
-        for condition in conditions {
+        for condition in conditions.iter().take_while(|_| !chunks.is_closed()) {
             self.start(server, &format!("WHERE {condition}")).await?;
             while let Some(chunk) = self.next_chunk(server).await? {
                 _ = chunks.send(Ok(Some(chunk))).await;
@@ -414,7 +420,9 @@ impl Scan {
         let (order, index) = (order.format(", ").to_string(), identifier(&self.table.key_index));
         let (mut condition, mut limit) = ("TRUE".to_owned(), CHUNK_ROWS);
         loop {
-            drop(chunks.reserve_many(CHUNKS_AHEAD / 2 + 1).await);
+            if chunks.reserve_many(CHUNKS_AHEAD / 2 + 1).await.is_err() {
+                return Ok(());
+            }
             let (mut rows, mut count, mut last, mut is_cut) = (0, 0, None, false);
             let rest = format!("FORCE INDEX ({index}) WHERE {condition} ORDER BY {order} LIMIT {limit}");
             limit_silence(&mut server.client, FROZEN_SECONDS).await?;

@@ -152,6 +152,9 @@ pub struct VerifyReport {
     pub checkpoint: OpId,
     /// What each definition's buckets must add up to at that checkpoint, on every node.
     pub totals: Vec<DefinitionTotal>,
+    /// The prefixes of the definitions whose links, groups or totals are not what their rows give. Only a [rebuild](Request::Rebuild) mends those.
+    #[serde(default)]
+    pub unsound: BTreeSet<String>,
     /// What keeps rows from tablets, though the buckets may be just as the rules make them.
     #[serde(default)]
     pub problems: Vec<Problem>,

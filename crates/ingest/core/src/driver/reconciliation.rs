@@ -97,7 +97,7 @@ impl Task {
         self.ask(Step::Connected).await?;
         let snapshot = snapshotter.snapshot(self.when_awaited).await?;
         let (contents, end) = (snapshot.contents(), snapshot.end());
-        let (jobs, scans) = self.ask(|arrival| Step::Snapshot { contents, end, arrival }).await?;
+        let (jobs, scans, audit) = self.ask(|arrival| Step::Snapshot { contents, end, arrival }).await?;
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
@@ -136,6 +136,10 @@ impl Task {
             Ok(())
         };
         let read_all = async {
+            if let Some((job, audit)) = jobs.first().zip(audit) {
+                let audit = self.send_all(job, audit, TableStep::Audited);
+                job.withdrawn.run_until_cancelled(audit).await.transpose()?;
+            }
             for (nth, (job, is_spooled)) in jobs.iter().zip(spooled).enumerate() {
                 self.report_scratch(&mut reading, Some(nth) <= last_with_files).await?;
                 let read = self.read(&mut reading, job, is_spooled, scanned.remove(&job.table));

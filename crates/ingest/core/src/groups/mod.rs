@@ -15,7 +15,7 @@ use std::cmp::Ordering;
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_row_index::Key;
-use bucketsync_rules::{Totals, TotalsRow};
+use bucketsync_rules::{GroupMember, GroupPlan, Totals, TotalsRow};
 
 pub use self::admission::Admission;
 pub use self::open::OpenGroups;
@@ -24,6 +24,7 @@ use self::tree::{Pages, Tree};
 use crate::IndexError;
 use crate::index::marks::{GroupRole, Membership};
 use crate::index::record::DefinitionId;
+use crate::placement::Draft;
 
 type Result<T = ()> = std::result::Result<T, IndexError>;
 
@@ -99,6 +100,14 @@ fn split_entry(entry: &[u8]) -> Result<(&[u8], Key)> {
     Ok(split().ok_or(Malformed("a group's entry has no row"))?)
 }
 
+/// Labels a group's totals, and how many candidates each has, apart from each other and from the roles.
+fn labelled(
+    totals: &Totals,
+    candidates: impl Iterator<Item = (usize, u64)>,
+) -> impl Iterator<Item = (u64, u64)> {
+    (1 << 32..).zip(totals.residues()).chain(candidates.map(|(nth, count)| (2 << 32 | nth as u64, count)))
+}
+
 impl Group {
     fn ranked(key: Key, definition: DefinitionId, limit: u32) -> Self {
         let kind = Kind::Ranked { limit, shown: Tree::default(), hidden: Tree::default() };
@@ -114,10 +123,11 @@ impl Group {
     /// `None` if it has no member.
     fn load(key: Key, read: Read) -> Result<Option<Self>> {
         let bytes = read(key)?;
-        let reader = &mut Reader(&bytes);
-        if reader.is_empty() {
-            return Ok(None);
-        }
+        (!bytes.is_empty()).then(|| Self::decode(key, &bytes)).transpose()
+    }
+
+    pub fn decode(key: Key, bytes: &[u8]) -> Result<Self> {
+        let reader = &mut Reader(bytes);
         let (definition, pages) = (reader.varint32()?, Pages::new(key, reader.varint()?));
         let kind = match reader.u8()? {
             RANKED => Kind::Ranked {
@@ -135,7 +145,7 @@ impl Group {
             },
             _ => return Err(Malformed("a group is of an unknown kind").into()),
         };
-        Ok(Some(Self { key, definition, kind, pages }))
+        Ok(Self { key, definition, kind, pages })
     }
 
     /// Gives each value that has changed since it was loaded. An empty one is a removal.
@@ -206,6 +216,55 @@ impl Group {
             *members = members.checked_sub(1).ok_or(Malformed("a group lacks a member"))?;
         }
         Ok(())
+    }
+
+    /// As [`Self::remove`], for a group that is served no more. It may be one that `verify` found to lack the member.
+    pub fn discard(&mut self, row: Key, member: &Membership, read: Read) -> Result {
+        self.edit(row, member, |tree, entry, pages| match tree.contains(entry, pages, read)? {
+            true => tree.remove(entry, pages, read),
+            false => Ok(()),
+        })?;
+        if let Kind::Counted { members, totals, .. } = &mut self.kind {
+            _ = totals.remove(&member.values);
+            *members = members.saturating_sub(1);
+        }
+        Ok(())
+    }
+
+    /// Its counts and sums, each after a label. Under each label, the [figures of its members](Self::figures_of) add up to that.
+    pub fn figures(&self) -> Vec<(u64, u64)> {
+        match &self.kind {
+            Kind::Ranked { shown, hidden, .. } => {
+                vec![(GroupRole::Shown as u64, shown.len()), (GroupRole::Hidden as u64, hidden.len())]
+            }
+            Kind::Counted { members, totals, candidates, .. } => {
+                let candidates = candidates.iter().map(Tree::len).enumerate();
+                [(GroupRole::Counted as u64, *members)]
+                    .into_iter()
+                    .chain(labelled(totals, candidates))
+                    .collect()
+            }
+        }
+    }
+
+    pub fn figures_of(member: &Membership) -> Result<Vec<(u64, u64)>> {
+        let (mut figures, mut totals) = (vec![(member.role as u64, 1)], Totals::default());
+        if member.role == GroupRole::Counted {
+            totals.add(&member.values)?;
+            figures.extend(labelled(&totals, Totals::candidates(&member.values).map(|(nth, _)| (nth, 1))));
+        }
+        Ok(figures)
+    }
+
+    /// Whether it is as this draft of a member would make it: with that limit, or with that bucket, id and other columns for its totals.
+    pub fn is_made_by(&self, draft: &Draft, plan: &GroupPlan) -> bool {
+        match (&self.kind, plan, GroupMember::of(draft.parameters)) {
+            (Kind::Ranked { limit, .. }, GroupPlan::First(wanted), Some(_)) => limit == wanted,
+            (Kind::Counted { row, .. }, GroupPlan::Totals(_), Some(member)) => {
+                *row == [member.parameters, draft.object_id, draft.data]
+            }
+            _ => false,
+        }
     }
 
     /// Whether its trees have the member where its record says.

@@ -87,6 +87,7 @@ impl JointVerification {
         for ((report, _), source) in parts.iter().zip(writer.state().sources.iter()) {
             all.rows_checked += report.rows_checked;
             all.rows_differing += report.rows_differing;
+            all.unsound.extend(report.unsound.iter().cloned());
             all.differences.extend(report.differences.iter().cloned().map(|mut difference| {
                 difference.table = format!("{}:{}", source.name, difference.table);
                 difference

@@ -26,7 +26,9 @@
 //! | `tenants` | A reconciliation of the tenants that move to this source |
 //! | `trace` | When a repair may be shown |
 //! | `verify`, `sums` | A reconciliation that only reports, and how it spares a large table the lookups |
+//! | `audit` | How such a reconciliation checks links, groups and totals |
 
+mod audit;
 mod copies;
 mod incomplete;
 mod migration;
@@ -44,6 +46,7 @@ mod touched;
 mod trace;
 mod verify;
 
+pub use audit::{Audit, Audited};
 pub use copies::Copies;
 pub use step::{Job, Keys, Readable, ReconciliationId, Start, Step, TableStep};
 pub use sums::{RecordScan, Sums, Tally};

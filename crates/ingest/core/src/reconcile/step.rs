@@ -8,7 +8,7 @@ use bucketsync_source_api::{Contents, Position, RowScope, Table, Tuple, WhenAwai
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use super::{RecordScan, Sums, Tally};
+use super::{Audit, Audited, RecordScan, Sums, Tally};
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Rows;
 use crate::stop::{Result, Stop};
@@ -24,7 +24,7 @@ pub struct Start {
     pub when_awaited: WhenAwaited,
 }
 
-pub type Jobs = (Vec<Job>, Vec<(TableId, RecordScan)>);
+pub type Jobs = (Vec<Job>, Vec<(TableId, RecordScan)>, Option<Audit>);
 
 /// What a reader sends, in this order. The reader ends if a sender in a step is dropped.
 pub enum Step {
@@ -59,6 +59,8 @@ pub enum TableStep {
     Unchanged(u64),
     /// What the rows that a verification has summed add to its report.
     Summed(Tally),
+    /// What a verification's audit has read. It comes under the first table, before that is read.
+    Audited(Vec<Audited>),
     /// Rows that were asked for by key.
     Fetched(Vec<Tuple>),
     /// Keys of which the snapshot has another number of rows than the record says, and that number.

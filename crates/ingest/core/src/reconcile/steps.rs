@@ -12,7 +12,8 @@ use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Notes;
 use super::verify::SnapshotRow;
-use super::{Copies, RecordScan, Sums};
+use super::{Copies, RecordScan, Sums, audit};
+use crate::api::sources::SourceId;
 use crate::index::marks::Marks;
 use crate::index::record::RowRecord;
 use crate::rows::layout::Layout;
@@ -102,6 +103,12 @@ impl Copies {
             TableStep::Unchanged(rows) => self.count_copied(writer, id, rows),
             TableStep::Summed(tally) => {
                 self.reconciliation(id).verification().into_iter().for_each(|it| it.add(&tally))
+            }
+            TableStep::Audited(found) => {
+                let rules = self.rules.clone();
+                let verification = self.reconciliation(id).verification().expect("nothing else is audited");
+                let rest = paced(writer, found, |writer, it| verification.note_audited(writer, &rules, it))?;
+                self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Audited(rest)));
             }
             TableStep::Fetched(tuples) => self.accept_fetched(writer, id, table, tuples)?,
             TableStep::Recounts(counts) => {
@@ -203,7 +210,8 @@ impl Copies {
             self.consider_precedence(writer, id);
         }
         let scans = if is_verification { self.begin_sums(writer, id, &mut jobs)? } else { Vec::new() };
-        _ = arrival.send((jobs, scans));
+        let audit = || audit::begin(writer.index(), &self.rules, writer.id == SourceId::FIRST);
+        _ = arrival.send((jobs, scans, is_verification.then(audit).flatten()));
         self.begin_verification(writer, id)
     }
 
@@ -260,7 +268,6 @@ impl Copies {
                 .are_several()
                 .then(|| Drift::new(!writer.progress.unpublished, writer.moves.all.keys()));
             writer.intake_mut().since_verified = drift;
-            verification.count_rows_of_totals(writer, rules)?;
             for &table in tables.keys() {
                 for key in touched.keys(table)? {
                     let key = key?;

@@ -12,12 +12,13 @@ use bucketsync_source_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
-use super::Tally;
 use super::touched::SET;
+use super::{Audited, Tally};
 use crate::api::request::Responder;
-use crate::index::marks::Marks;
+use crate::index::marks::{Mark, Marks};
 use crate::index::overlay::RecordRead;
 use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
+use crate::placement::Draft;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::overlaps::Overlaps;
@@ -144,18 +145,91 @@ impl Verification {
         self.add_record(record);
     }
 
-    /// Adds the rows of totals, which no table has. The row index must be as of the checkpoint.
-    pub(super) fn count_rows_of_totals(&mut self, writer: &SourceWriter, rules: &Rules) -> Result {
-        // Each source is verified apart, and a definition lists only its own source's tables.
-        let own = rules.definitions().filter(|(it, _)| it.is_grouped() && !it.tables.is_empty());
-        let own = BTreeSet::from_iter(own.map(|(_, target)| target.id));
-        for entry in writer.records_of_totals().take_while(|_| !own.is_empty()) {
-            let (_, bytes) = entry?;
-            let mut record = RowRecord::decode(&bytes)?;
-            record.outputs.retain(|it| own.contains(&it.place.definition));
-            self.add_record(&record);
+    pub(super) fn note_audited(&mut self, writer: &SourceWriter, rules: &Rules, found: Audited) -> Result {
+        match found {
+            Audited::Unsound(definitions) => definitions.into_iter().for_each(|it| self.condemn(it)),
+            Audited::Totals(group, record) => {
+                let mut record = RowRecord::decode(&record)?;
+                record.outputs.retain(|it| is_own(rules, it.place.definition));
+                self.add_record(&record);
+                self.check_totals(writer, rules, group)?;
+            }
         }
         Ok(())
+    }
+
+    /// Compares a group's row of totals, in each of its buckets, with what the group and the links make of it now.
+    fn check_totals(&mut self, writer: &SourceWriter, rules: &Rules, group: Key) -> Result {
+        let is_due = |id| is_own(rules, id) && is_served(rules, id);
+        let (key, group) = (group.totals(), writer.group(group)?.filter(|it| is_due(it.definition)));
+        let outputs = group.map(|it| writer.row_of_totals(rules, &it)).transpose()?.unwrap_or_default();
+        let bytes = writer.get(key)?;
+        let mut stored = RowRecord::decode(&bytes)?;
+        stored.outputs.retain(|it| is_due(it.place.definition));
+        let new = NewRow { is_only_compared: true, ..NewRow::none() };
+        let placed =
+            writer.place(rules, "", key, &stored, new.with_outputs(outputs.get(0..outputs.count())))?;
+        let (rival, stored) = (writer.newest_rival(rules, &stored)?, stored.shortened());
+        let differences = compare(&stored, placed.outputs()).filter_map(|it| match it {
+            Comparison::Same(live, _) if live.put.id < rival => Some((DifferenceKind::Stale, live.place)),
+            other => difference(other),
+        });
+        let differences = Vec::from_iter(differences);
+        let Some(definition) = differences.first().map(|(_, place)| place.definition) else { return Ok(()) };
+        let pattern = &rules.definition(definition).expect("it is served").1.tables[0];
+        let table = TableName { schema: pattern.schema.clone(), name: pattern.table.clone() };
+        self.list(&table, differences.into_iter(), None);
+        self.condemn(definition);
+        Ok(())
+    }
+
+    /// No copy would mend this definition, since its rows' records are right.
+    fn condemn(&mut self, definition: DefinitionId) {
+        self.pass.report.unsound.extend(self.pass.totals.get(&definition).map(|it| it.prefix.clone()));
+    }
+
+    /// The served definitions in which a row is a member of other links or groups than it should be. It also checks those groups.
+    fn check_memberships<'a>(
+        &mut self,
+        (writer, rules): (&SourceWriter, &Rules),
+        row: Key,
+        (stored, wanted): (&Marks, &Marks),
+        drafts: impl Iterator<Item = Output<'a>> + Clone,
+    ) -> Result<Vec<DefinitionId>> {
+        let mut wrong = Vec::new();
+        for (ours, theirs) in [(stored, wanted), (wanted, stored)] {
+            wrong.extend(ours.marks.iter().filter_map(|&mark| match mark {
+                Mark::Member(_, definition, _) if !theirs.has(mark) => Some(definition),
+                _ => None,
+            }));
+        }
+        for member in wanted.memberships.iter().filter(|it| stored.membership(it.group).is_none()) {
+            match writer.group(member.group)? {
+                Some(group) => wrong.push(group.definition),
+                None => wrong.extend(
+                    (wanted.drafted.iter().map(|it| it.0)).filter(|&it| rules.joins().is_grouped(it)),
+                ),
+            }
+        }
+        for member in &stored.memberships {
+            // The audit finds a group that is missing.
+            let Some(mut group) = writer.group(member.group)?.filter(|it| is_served(rules, it.definition))
+            else {
+                continue;
+            };
+            let (definition, joins) = (group.definition, rules.joins());
+            let is_made = drafts.clone().filter(|it| it.place.definition == definition).any(|it| {
+                let plan = &joins.query(definition, it.query).group;
+                plan.as_ref().is_some_and(|plan| group.is_made_by(&Draft::of(&it), plan))
+            });
+            if wanted.membership(member.group) != Some(member) {
+                wrong.push(definition);
+            } else if !is_made || !writer.is_in_order(&mut group, row, member)? {
+                self.condemn(definition);
+            }
+        }
+        wrong.retain(|&it| is_served(rules, it));
+        Ok(wrong)
     }
 
     pub(super) fn add(&mut self, tally: &Tally) {
@@ -211,12 +285,7 @@ impl Verification {
         let (mut differences, mut contested) = (Vec::new(), Vec::new());
         for comparison in compare(stored, outputs) {
             contested.extend(comparison.contested());
-            differences.extend(match comparison {
-                Comparison::Same(..) => None,
-                Comparison::Changed(live, _) => Some((DifferenceKind::Stale, live.place)),
-                Comparison::Added(output) => Some((DifferenceKind::Missing, output.place)),
-                Comparison::Gone(live) => Some((DifferenceKind::Extra, live.place)),
-            });
+            differences.extend(difference(comparison));
         }
         // Every copy may be right, and a client still show the wrong one.
         if differences.is_empty() {
@@ -256,7 +325,8 @@ impl Verification {
         let (differing, marks) = (self.pass.report.rows_differing, Marks::decode(stored.marks)?);
         self.compare(key.table(), table, &stored.shortened(), placed.outputs(), rules.overlaps());
         // A wrong draft would show only once its parent has moved.
-        let unsound = writer.unsound_groups(rules, key, &marks)?;
+        let unsound =
+            self.check_memberships((writer, rules), key, (&marks, &placed.marks), drafts.clone())?;
         let is_stale = |id| {
             unsound.contains(&id)
                 || placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash))
@@ -319,6 +389,18 @@ impl Verification {
         differences: impl Iterator<Item = (DifferenceKind, OutputKey<'a>)>,
         copies: Option<(u32, u32)>,
     ) {
+        if self.list(table, differences, copies) {
+            self.pass.differing.insert(id);
+        }
+    }
+
+    /// Returns whether any is in a definition that is compared.
+    fn list<'a>(
+        &mut self,
+        table: &TableName,
+        differences: impl Iterator<Item = (DifferenceKind, OutputKey<'a>)>,
+        copies: Option<(u32, u32)>,
+    ) -> bool {
         let report = &mut self.pass.report;
         let mut differs = false;
         for (kind, place) in differences {
@@ -337,21 +419,20 @@ impl Verification {
                 });
             }
         }
-        if differs {
-            report.rows_differing += 1;
-            self.pass.differing.insert(id);
-        }
+        report.rows_differing += u64::from(differs);
+        differs
     }
 
     /// Answers the request, or else returns the tables to repair before the second pass.
     pub(super) fn finish(mut self, problems: Vec<Problem>) -> Option<(Self, BTreeSet<TableId>)> {
         let Pass { mut report, totals, differing, .. } = std::mem::take(&mut self.pass);
         (report.totals, report.problems) = (totals.into_values().collect(), problems);
+        report.rows_differing = report.rows_differing.max(report.unsound.len() as u64);
         match self.before_repair {
             None if self.repair && !differing.is_empty() => {
                 return Some((Self { before_repair: Some(report), ..self }, differing));
             }
-            Some(VerifyReport { rows_differing, differences, .. }) if differing.is_empty() => {
+            Some(VerifyReport { rows_differing, differences, .. }) if report.rows_differing == 0 => {
                 report = VerifyReport { rows_differing, differences, repaired: true, ..report };
             }
             _ => {}
@@ -359,6 +440,25 @@ impl Verification {
         _ = self.responder.send(Ok(Reply::Verify(report)));
         None
     }
+}
+
+fn difference(comparison: Comparison<'_>) -> Option<(DifferenceKind, OutputKey<'_>)> {
+    match comparison {
+        Comparison::Same(..) => None,
+        Comparison::Changed(live, _) => Some((DifferenceKind::Stale, live.place)),
+        Comparison::Added(output) => Some((DifferenceKind::Missing, output.place)),
+        Comparison::Gone(live) => Some((DifferenceKind::Extra, live.place)),
+    }
+}
+
+/// Each source is verified apart, and a definition lists only its own source's tables.
+fn is_own(rules: &Rules, definition: DefinitionId) -> bool {
+    rules.definition(definition).is_some_and(|(_, it)| !it.tables.is_empty())
+}
+
+/// The groups and links of other definitions may have yet to be settled.
+fn is_served(rules: &Rules, definition: DefinitionId) -> bool {
+    rules.target(definition).is_some_and(|it| it.is_active)
 }
 
 /// For a row that is drafted in a definition, and may be in none of its buckets.

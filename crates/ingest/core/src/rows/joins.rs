@@ -40,6 +40,12 @@ impl Joins {
         self.0.get(&definition).is_some_and(|(_, queries)| queries.iter().any(|it| it.group.is_some()))
     }
 
+    /// The links that its rows go through.
+    pub fn links_of(&self, definition: DefinitionId) -> impl Iterator<Item = DefinitionId> {
+        let queries = self.0.get(&definition).into_iter().flat_map(|(_, queries)| queries);
+        queries.flat_map(|it| &it.hops).map(|(link, _)| *link)
+    }
+
     pub fn has(&self, definition: DefinitionId) -> bool {
         self.0.contains_key(&definition)
     }

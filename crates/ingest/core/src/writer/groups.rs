@@ -1,15 +1,16 @@
 //! Keeps [groups](crate::groups) in step with their members' records, and settles them.
 
+use std::borrow::Cow;
+
 use bucketsync_model::codec::Malformed;
-use bucketsync_row_index::{Key, TableId, Value};
+use bucketsync_row_index::Key;
 use bucketsync_rules::GroupPlan;
 use itertools::Itertools;
 
 use super::{SourceWriter, Writer};
-use crate::IndexError;
 use crate::groups::{Group, Turn};
 use crate::index::marks::{Marks, Membership};
-use crate::index::record::{DefinitionId, RowRecord};
+use crate::index::record::RowRecord;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::Outputs;
 use crate::rows::rules::Rules;
@@ -39,7 +40,11 @@ impl SourceWriter<'_> {
             }
             let known =
                 new_groups.iter().position(|it| it.key() == key).map(|nth| new_groups.swap_remove(nth));
-            let group = self.move_member(row, was, is, (key, known))?;
+            let group = match (was, is) {
+                (Some(was), None) => self.leave_group(rules, row, was)?,
+                _ => Some(self.move_member(row, was, is, (key, known))?),
+            };
+            let Some(group) = group else { continue };
             let is_active = rules.target(group.definition).map(|it| it.is_active);
             // Of a retired definition's group, only the totals are left to clear away. An erasure does not wait for what is unserved.
             if !group.shows_all() && (is_active.is_some() || group.has_totals()) {
@@ -48,6 +53,22 @@ impl SourceWriter<'_> {
             is_visible |= is_active == Some(true);
         }
         Ok(is_visible)
+    }
+
+    /// A retired definition's group may be damaged, or missing, since a rebuild is how those are mended.
+    fn leave_group(&mut self, rules: &Rules, row: Key, member: &Membership) -> Result<Option<&Group>> {
+        let Writer { groups, overlay, .. } = &mut **self;
+        let read = &|key: Key| overlay.get(key.into());
+        let known = match groups.get(member.group, read)? {
+            None => return Ok(None),
+            Some(Cow::Owned(group)) => Some(group),
+            Some(Cow::Borrowed(_)) => None,
+        };
+        let leave = |group: &mut Group| match rules.target(group.definition) {
+            Some(_) => group.remove(row, member, read),
+            None => group.discard(row, member, read),
+        };
+        Ok(Some(groups.edit(member.group, known, read, leave)?))
     }
 
     fn move_member(
@@ -126,7 +147,7 @@ impl SourceWriter<'_> {
     }
 
     /// It has yet to follow its joins. A ranked group has none.
-    fn row_of_totals(&self, rules: &Rules, group: &Group) -> Result<Outputs> {
+    pub fn row_of_totals(&self, rules: &Rules, group: &Group) -> Result<Outputs> {
         let (query, mut outputs) = (rules.joins().query(group.definition, 0), Outputs::default());
         if let (Some(GroupPlan::Totals(form)), Some(target)) = (&query.group, rules.target(group.definition))
         {
@@ -158,37 +179,15 @@ impl SourceWriter<'_> {
         Ok(())
     }
 
-    /// As far as the log has applied them.
-    pub fn records_of_totals(
-        &self,
-    ) -> impl Iterator<Item = std::result::Result<(Key, Value), IndexError>> + use<> {
-        self.overlay.index().records(TableId::TOTALS)
+    /// For `verify`. `None` if the group has no member.
+    pub fn group(&self, key: Key) -> Result<Option<Group>> {
+        Ok(self.groups.get(key, &|key: Key| self.overlay.get(key.into()))?.map(Cow::into_owned))
     }
 
-    /// For `verify`: the served definitions in which one of a row's groups lacks it, shows the wrong members or has sent other totals than it has.
-    pub fn unsound_groups(&self, rules: &Rules, row: Key, marks: &Marks) -> Result<Vec<DefinitionId>> {
-        let (read, mut unsound) = (&|key: Key| self.overlay.get(key.into()), Vec::new());
-        for member in &marks.memberships {
-            let mut group = self.groups.get(member.group, read)?.ok_or(NO_GROUP)?.into_owned();
-            if !rules.target(group.definition).is_some_and(|it| it.is_active) {
-                continue;
-            }
-            if !group.has(row, member, read)?
-                || group.next_turn(read)?.is_some()
-                || !self.has_sent_totals(rules, &group)?
-            {
-                unsound.push(group.definition);
-            }
-        }
-        Ok(unsound)
-    }
-
-    fn has_sent_totals(&self, rules: &Rules, group: &Group) -> Result<bool> {
-        let outputs = self.row_of_totals(rules, group)?;
-        let Some(wanted) = outputs.get(0..outputs.count()).next() else { return Ok(true) };
-        let bytes = self.get(group.key().totals())?;
-        Ok(!bytes.is_empty()
-            && RowRecord::decode(&bytes)?.outputs.iter().all(|it| it.put.digest == wanted.digest))
+    /// For `verify`: whether a group has this member where its record says, and shows the right members.
+    pub fn is_in_order(&self, group: &mut Group, row: Key, member: &Membership) -> Result<bool> {
+        let read = &|key: Key| self.overlay.get(key.into());
+        Ok(group.has(row, member, read)? && group.next_turn(read)?.is_none())
     }
 }
 

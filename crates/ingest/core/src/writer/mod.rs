@@ -44,6 +44,7 @@ pub use self::drift::Drift;
 pub use self::earlier_records::EarlierRecords;
 use self::grants::Grants;
 pub use self::moves::{Home, Move, Moves, Stage, Tenants};
+pub use self::rival_totals::is_listing;
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
 use self::touches::{Opening, Touches};

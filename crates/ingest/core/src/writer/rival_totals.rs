@@ -5,16 +5,22 @@
 
 use bucketsync_model::OpId;
 use bucketsync_model::codec::Reader;
-use bucketsync_row_index::Key;
+use bucketsync_row_index::{Key, TableId};
 
 use super::SourceWriter;
 use crate::index::record::{DefinitionId, Live, Name, RowRecord};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 
+/// Whether the value under a link's key only says where a row of totals is.
+pub fn is_listing(value: &[u8]) -> bool {
+    let reader = &mut Reader(value);
+    Key::read(reader).is_ok_and(|it| TableId::TOTALS.records().contains(&it)) && reader.is_empty()
+}
+
 impl SourceWriter<'_> {
     /// The newest op of the rows of totals that this one must come after.
-    pub(super) fn newest_rival(&self, rules: &Rules, totals: &RowRecord) -> Result<OpId> {
+    pub fn newest_rival(&self, rules: &Rules, totals: &RowRecord) -> Result<OpId> {
         let mut newest = OpId::ZERO;
         let Some(Live { place, .. }) = totals.outputs.first() else { return Ok(newest) };
         for &earlier in rules.overlaps().rival_totals(place.definition).into_iter().flat_map(|it| &it.earlier)

@@ -1,5 +1,6 @@
 //! Ingest against a real Postgres, with a log in memory and a plain model in place of the bucket store.
 
+mod audit;
 mod bounds;
 mod changeovers;
 mod columns;

@@ -11,8 +11,8 @@ mod types;
 use std::fmt;
 
 pub(crate) use self::sort_key::{Direction, Sorting};
-pub use self::totals::Totals;
 pub(crate) use self::totals::{Input, push_input};
+pub use self::totals::{RESIDUE_MODULUS, Totals};
 pub(crate) use self::types::{Misfit, check_digits, check_equality, check_order, check_total};
 use crate::expr::{Expr, Function};
 use crate::leaves::Field;

@@ -3,7 +3,8 @@
 //! A member has one [`Input`] for each total. Counts and sums are kept here. For a `min` or a `max` the caller keeps the members'
 //! [candidates](Totals::candidates) in order, and the least one wins. These forms are stored in the row index.
 
-use bigdecimal::{BigDecimal, Zero};
+use bigdecimal::num_bigint::BigInt;
+use bigdecimal::{BigDecimal, ToPrimitive, Zero};
 use bucketsync_model::Value;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 
@@ -15,6 +16,8 @@ use crate::typing::{Sql, Type};
 /// The values that no sum of digits can hold. Each is counted apart.
 const NOT_FINITE: [&str; 3] = ["NaN", "Infinity", "-Infinity"];
 const MAX_DIGITS: usize = 1000;
+/// A prime, for [`Totals::residues`].
+pub const RESIDUE_MODULUS: u64 = (1 << 61) - 1;
 
 /// What a total does with a member's value. It is the first byte of each input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -149,6 +152,11 @@ impl Totals {
         Ok(())
     }
 
+    /// Each count and each sum, modulo [`RESIDUE_MODULUS`]. A group's are the sums of those that each of its members has alone.
+    pub fn residues(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().flat_map(|it| [it.count, residue(&it.sum)].into_iter().chain(it.not_finite))
+    }
+
     /// A member's candidates for each `min` and `max`, each after the number of its total.
     pub fn candidates(values: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
         let all = inputs(values).map_while(Result::ok).enumerate();
@@ -195,6 +203,16 @@ impl Totals {
         });
         totals.collect::<Result<_, _>>().map(Self)
     }
+}
+
+/// Of the number with its point moved past the last digit that any sum has.
+fn residue(number: &BigDecimal) -> u64 {
+    if number.is_zero() {
+        return 0;
+    }
+    let ((digits, scale), modulus) = (number.as_bigint_and_scale(), BigInt::from(RESIDUE_MODULUS));
+    let shift = BigInt::from(10).modpow(&(MAX_DIGITS as i64 - scale).max(0).into(), &modulus);
+    ((&*digits * shift % &modulus + &modulus) % modulus).to_u64().expect("it is below the modulus")
 }
 
 fn json_of(candidate: &[u8]) -> Option<&str> {

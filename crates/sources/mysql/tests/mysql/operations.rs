@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use bucketsync_source_api::RowScope;
+use bucketsync_source_api::{RowScope, Selection};
 use bucketsync_testkit::{MySql, Proxy, wait_for};
+use futures::TryStreamExt;
 
 use crate::support::{Follower, options, read};
 
@@ -132,5 +133,26 @@ async fn a_commit_that_waits_for_a_semisynchronous_replica_is_not_delivered_on_m
     assert!(early.as_ref().is_err_and(|it| it.to_string().contains("not finished committing")), "{early:?}");
     follower.resume().await?;
     assert_eq!(follower.story().await?, "-1;");
+    Ok(())
+}
+
+/// `verify` drops a read when its sums are of no use, and any copy does when a table is withdrawn.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_snapshot_can_be_read_after_a_read_that_was_dropped_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    for (table, key) in [("paged", "int"), ("unpaged", "double")] {
+        mysql.sql(&format!(
+            "CREATE TABLE {table} (id {key} PRIMARY KEY, body text); SET cte_max_recursion_depth = 50000; INSERT INTO {table}
+             WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 50000) SELECT n, repeat('x', 300) FROM s"
+        ))?;
+        let follower = Follower::start(&mysql, &[table]).await?;
+        let (table, snapshot) = (follower.table(table).await?, follower.snapshot().await?);
+        let selection = Selection { table: &table, needed: &[true; 2], extent: &RowScope::Whole };
+        for _ in 0..3 {
+            snapshot.read(&selection, 1).await?.try_next().await?;
+        }
+        assert_eq!(read(&*snapshot, &table, &RowScope::Whole).await?.len(), 50_000);
+    }
     Ok(())
 }
