@@ -4,6 +4,6 @@
 
 **Cause.** It read the active config by present names, so that had no rows to lose.
 
-**Fix.** It follows renamed columns, as ingest does. A renamed table would need ingest's whole description, so there it only says that rows may be taken away.
+**Fix.** It follows renamed columns, as ingest does. [Renamed tables](bug-the-dry-run-counted-a-renamed-table-as-empty.md) came later.
 
 **Test.** `a_dry_run_knows_of_the_rows_that_a_followed_rename_gives`.

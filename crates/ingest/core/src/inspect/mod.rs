@@ -2,6 +2,7 @@
 //! pipeline never waits for them.
 
 mod client_schema;
+mod copies;
 mod fixture;
 mod gains;
 mod grouped;

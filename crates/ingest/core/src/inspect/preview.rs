@@ -6,19 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::Fingerprint;
-use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, StarLimit};
-use bucketsync_source_api::WhenAwaited;
+use bucketsync_model::{Fingerprint, Layout};
+use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, SourceTable, StarLimit};
+use bucketsync_source_api::{TableName, WhenAwaited};
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
+use super::copies::Copies;
 use super::gains::stranger;
 use super::grouped::GroupedRows;
 use super::readers::{Readers, STRANGER, Side, Tablets};
 use super::regrouping::Regrouping;
-use super::scan::{Compared, Comparison, Scanned, TableOf};
+use super::scan::{Compared, Comparison, Former, LookupId, Scanned, TableOf, under_former_names};
 use super::tally::{Preview, Tally};
 use super::{ClientSchema, Inspector};
 use crate::Refusal;
@@ -68,7 +69,7 @@ pub(super) struct Limited {
 }
 
 /// The rows under each key of each lookup.
-type Lookups = HashMap<Fingerprint, HashMap<String, BTreeSet<String>>>;
+type Lookups = HashMap<LookupId, HashMap<String, BTreeSet<String>>>;
 
 /// What one pass over the lookups' tables finds.
 struct Pass {
@@ -104,7 +105,8 @@ impl Inspector {
         ];
         let (mut connections, mut described) = (Vec::new(), Vec::new());
         for id in state.sources.ids() {
-            let wanted = wanted_by(wanting.iter().flatten().flat_map(|it| it.part(id).definitions()));
+            let mut wanted = wanted_by(wanting.iter().flatten().flat_map(|it| it.part(id).definitions()));
+            wanted.names.extend(renames(&state, id).into_iter().map(|(_, now)| now.clone()));
             connections.push(self.connect(&state, id).await?);
             described.push(Arc::new(connections[id.nth()].describe(&wanted).await?));
         }
@@ -136,9 +138,12 @@ impl Inspector {
             old.as_ref().map(|old| Regrouping::new(old, &new, new_unjoined.as_ref().unwrap_or(&new)));
         let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
 
-        let mut sources = Vec::new();
+        let (mut sources, mut former) = (Vec::new(), Former::default());
         for (id, connection) in state.sources.ids().zip(&connections) {
             let renamed = state.sources[id].tables.values().filter(|it| !it.evolution.renames.is_empty());
+            let renames = renames(&state, id);
+            let known = schemas.each[id].tables().filter_map(|it| under_former_names(it, &renames));
+            former.extend(known.map(|it| ((id.nth(), it.id), it)));
             sources.push(Scanned {
                 id: state.sources[id].name.clone(),
                 schema: schemas.each[id].clone(),
@@ -149,7 +154,9 @@ impl Inspector {
                     .collect(),
             });
         }
-        let mut comparison = Comparison::new(plans, Sources::from_list(sources)).await?;
+        let tables = schemas.source_tables();
+        let mut comparison = Comparison::across_renames(plans, Sources::from_list(sources), former).await?;
+        comparison.unlike = old.map(|old| unlike(old, new, &in_use, &tables)).unwrap_or_default();
 
         let (readers, limited) = loop {
             let resolved = match &mut joined {
@@ -164,18 +171,19 @@ impl Inspector {
         };
         let limits =
             state.sources.ids().flat_map(|id| star_limits(&state, id, &served.rules[id], &comparison));
-        let (limits, tables) = (limits.dedup().collect_vec(), schemas.source_tables());
-        let mut tally = Tally::new(old, new, &in_use, readers, Schema { tables: &tables, limits: &limits });
+        let schema = Schema { tables: &tables, limits: &limits.dedup().collect_vec() };
+        let mut tally = Tally::new(old, new, &comparison.unlike, readers, schema);
+        tally.copies = state.sources.are_several().then(|| Copies::new(self.memory_bytes));
         tally.regrouping = regrouping.unwrap_or_default();
         let differs = |&(id, table): &TableOf| {
             comparison.plans.iter().any(|it| {
-                let readers = it.readers(id).of(table.names());
+                let readers = it.readers(id).of(comparison.as_known((id, table)).names());
                 readers.iter().any(|&reader| tally.differs(it.plan.definitions()[reader].fingerprint))
             })
         };
         let differing = comparison.tables().filter(differs).collect_vec();
         let groups = GroupedRows::read(&comparison, &differing, self.memory_bytes).await?;
-        for table in differing {
+        for &table in &differing {
             let add = |tally: &mut Tally, side, definition, output: Output| {
                 groups.sent(side, output).into_iter().for_each(|it| tally.add_output(side, definition, it));
             };
@@ -183,26 +191,49 @@ impl Inspector {
             tally.end_table();
         }
         groups.add_totals(&comparison, &mut tally);
+        // A tablet neither gains nor loses a row that it gets from another shard too.
+        let namesakes = |(id, table): TableOf| {
+            let others = comparison.tables().filter(|(other, it)| *other != id && it.name == table.name);
+            others.count() > 0 && differing.iter().any(|(_, it)| it.name == table.name)
+        };
+        for table in comparison.tables().filter(|&it| namesakes(it)).collect_vec() {
+            if tally.copies.as_ref().is_some_and(|it| !it.is_empty()) {
+                let add = |tally: &mut Tally, side, definition, output: Output| {
+                    groups.sent(side, output).into_iter().for_each(|it| tally.add_copy(side, definition, it));
+                };
+                comparison.scan(table, |_| true, &mut tally, add, |_, _| {}).await?;
+            }
+        }
         let schema = |side| {
             let Some(compared) = comparison.plans.iter().find(|it| it.side == side) else {
                 return ClientSchema::default();
             };
-            let of = |id| ClientSchema::of(compared.part(id), schemas.each[id].tables());
+            let of = |id| {
+                let tables = schemas.each[id].tables().map(|it| comparison.as_known((id, it)));
+                ClientSchema::of(compared.part(id), tables)
+            };
             ClientSchema::merged(state.sources.ids().map(of).collect())
         };
         let new_columns = schema(Side::New).columns_added_to(&schema(Side::Old));
-        let mut preview =
-            tally.finish(&request, limited.refused, new_columns, [warnings, limited.warnings].concat());
-        // The rows that the active config has of a renamed table were not read.
-        for active in comparison.plans.iter().filter(|it| it.side == Side::Old) {
-            preview.takes_rows_away |= state.sources.ids().any(|id| {
-                let described = state.sources[id].tables.values().flat_map(|it| &it.description);
-                let mut renamed = described.flat_map(|it| it.renamed());
-                renamed.any(|(former, _)| !active.readers(id).of([former].into_iter()).is_empty())
-            });
-        }
-        Ok(preview)
+        Ok(tally.finish(&request, limited.refused, new_columns, [warnings, limited.warnings].concat()))
     }
+}
+
+/// Each table that is synced under a former name, with its present one.
+fn renames(state: &State, id: SourceId) -> Vec<&(TableName, TableName)> {
+    let described = state.sources[id].tables.values().flat_map(|it| &it.description);
+    described.flat_map(|it| it.renamed()).unique().collect()
+}
+
+/// The fingerprints that both plans have, and whose rows the deploy would write again. A fingerprint shows neither the sources that feed
+/// it, nor all that decides how a value is compared.
+fn unlike(old: &Plan, new: &Plan, current: &Layout, tables: &[SourceTable]) -> BTreeSet<Fingerprint> {
+    let earlier = BTreeSet::from_iter(old.definitions().iter().map(|it| it.fingerprint));
+    let shared = new.definitions().iter().filter(|it| earlier.contains(&it.fingerprint));
+    let unlike = shared.filter(|it| {
+        !new.is_fed_as_under(it, old.layout(), current) || new.may_write_otherwise(old, it, tables)
+    });
+    unlike.map(|it| it.fingerprint).collect()
 }
 
 /// Returns whether there was that much.
@@ -271,12 +302,13 @@ impl<'a> Comparison<'a> {
             for (nth, asker) in request.sample.iter().enumerate().chain([(SAMPLED_TABLETS, &stranger)]) {
                 for &Compared { side, plan, .. } in &self.plans {
                     let fingerprint = |definition: usize| plan.definitions()[definition].fingerprint;
+                    let lookup = |definition| self.lookup(side, fingerprint(definition));
                     let mut querier = asker.querier(plan, self.sources.first().now);
                     let resolved = querier.reach_within_limits(
                         plan,
                         request.limits,
                         |definition, key, visit| match known
-                            .get(&fingerprint(definition))
+                            .get(&lookup(definition))
                             .and_then(|keys| keys.get(key))
                         {
                             Some(rows) => rows.iter().for_each(|row| visit(row)),
@@ -289,7 +321,7 @@ impl<'a> Comparison<'a> {
                             None if plan.definitions()[definition].is_listing() => {}
                             None if whole.contains(&fingerprint(definition)) => {}
                             None => {
-                                let keys = missed.entry(fingerprint(definition)).or_default();
+                                let keys = missed.entry(lookup(definition)).or_default();
                                 if !keys.contains_key(key) && take(&mut memory, KEY_BYTES + key.len()) {
                                     keys.insert(key.into(), BTreeSet::new());
                                 }
@@ -332,7 +364,7 @@ impl<'a> Comparison<'a> {
                 return Ok(Some((readers, Limited { refused, warnings: warnings.into_values().collect() })));
             }
             drop(readers);
-            let wanted: BTreeSet<_> = missed.keys().copied().collect();
+            let wanted: BTreeSet<_> = missed.keys().map(|(fingerprint, _)| *fingerprint).collect();
             passes += 1;
             let mut pass = Pass {
                 missed,
@@ -340,21 +372,23 @@ impl<'a> Comparison<'a> {
                 room: room.filter(|_| passes >= FIRST_WHOLE_PASS),
                 memory,
             };
-            let keep = |Pass { missed, others, room, memory }: &mut Pass, _, fingerprint, output: Output| {
-                let rows = missed.get_mut(&fingerprint).and_then(|keys| keys.get_mut(output.parameters));
-                let is_missed = rows.is_some();
-                let rows = rows.or_else(|| {
-                    *room = (*room)?
-                        .checked_sub(ROW_OVERHEAD_BYTES + output.parameters.len() + output.data.len());
-                    Some(others.entry(fingerprint).or_default().entry(output.parameters.into()).or_default())
-                });
-                if let Some(rows) = rows.filter(|rows| rows.len() <= request.limits.lookup_results)
-                    && !rows.contains(output.data)
-                    && (!is_missed || take(memory, ENTRY_BYTES + output.data.len()))
-                {
-                    rows.insert(output.data.to_owned());
-                }
-            };
+            let keep =
+                |Pass { missed, others, room, memory }: &mut Pass, side, fingerprint, output: Output| {
+                    let lookup = self.lookup(side, fingerprint);
+                    let rows = missed.get_mut(&lookup).and_then(|keys| keys.get_mut(output.parameters));
+                    let is_missed = rows.is_some();
+                    let rows = rows.or_else(|| {
+                        *room = (*room)?
+                            .checked_sub(ROW_OVERHEAD_BYTES + output.parameters.len() + output.data.len());
+                        Some(others.entry(lookup).or_default().entry(output.parameters.into()).or_default())
+                    });
+                    if let Some(rows) = rows.filter(|rows| rows.len() <= request.limits.lookup_results)
+                        && !rows.contains(output.data)
+                        && (!is_missed || take(memory, ENTRY_BYTES + output.data.len()))
+                    {
+                        rows.insert(output.data.to_owned());
+                    }
+                };
             for table in self.tables() {
                 self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_, _| {})
                     .await?;

@@ -1,10 +1,11 @@
 //! Runs the compared configs on each source's snapshot, one table at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bucketsync_model::{Fingerprint, Layout, Value};
 use bucketsync_rules::{Output, Plan, Scratch, read_home};
-use bucketsync_source_api::{Field, ObjectId, RowScope, Selection, Snapshot, Table, Tuple};
+use bucketsync_source_api::{Field, ObjectId, RowScope, Selection, Snapshot, Table, TableName, Tuple};
 use foldhash::HashMap;
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -22,8 +23,11 @@ use crate::table::Evolution;
 pub(super) struct Comparison<'a> {
     pub plans: Vec<Compared<'a>>,
     pub sources: Sources<Scanned<'a>>,
+    former: Former,
     /// By side, the id of each tenant's home.
     homes: [HashMap<String, String>; 2],
+    /// The definitions that both configs have, and that may have other rows in each.
+    pub unlike: BTreeSet<Fingerprint>,
 }
 
 pub(super) struct Compared<'a> {
@@ -43,6 +47,23 @@ pub(super) struct Scanned<'a> {
     pub evolutions: HashMap<ObjectId, &'a Evolution>,
 }
 
+/// The renamed tables as queries still know them, by the number of their source and their id.
+pub(super) type Former = HashMap<(usize, ObjectId), Table>;
+
+/// The table under both its former and its present names, if it has any of the `renames`. Those are each a former name and the present one.
+pub(super) fn under_former_names(table: &Table, renames: &[&(TableName, TableName)]) -> Option<Table> {
+    let (mut known, mut present) = (table.clone(), Vec::new());
+    for name in std::iter::once(&mut known.name).chain(&mut known.aliases) {
+        if let Some((former, _)) = renames.iter().find(|(_, now)| now == name) {
+            present.push(std::mem::replace(name, former.clone()));
+        }
+    }
+    known.aliases.extend_from_slice(&present);
+    (!present.is_empty()).then_some(known)
+}
+
+/// A definition, and whether these are the rows that only the new config gives it.
+pub(super) type LookupId = (Fingerprint, bool);
 pub(super) type TableOf<'t> = (SourceId, &'t Table);
 
 impl<'a> Compared<'a> {
@@ -72,7 +93,15 @@ impl<'a> Compared<'a> {
 
 impl<'a> Comparison<'a> {
     pub async fn new(plans: Vec<Compared<'a>>, sources: Sources<Scanned<'a>>) -> Result<Self, Refusal> {
-        let comparison = Self { plans, sources, homes: Default::default() };
+        Self::across_renames(plans, sources, Former::default()).await
+    }
+
+    pub async fn across_renames(
+        plans: Vec<Compared<'a>>,
+        sources: Sources<Scanned<'a>>,
+        former: Former,
+    ) -> Result<Self, Refusal> {
+        let comparison = Self { plans, sources, former, homes: Default::default(), unlike: BTreeSet::new() };
         let of_homes = comparison.plans.iter().filter_map(|it| Some((it.side, it.plan.tenancy()?.1)));
         let (wanted, mut homes) = (of_homes.collect_vec(), <[HashMap<String, String>; 2]>::default());
         let note = |homes: &mut [HashMap<_, _>; 2], side: Side, definition, output: Output| {
@@ -88,6 +117,16 @@ impl<'a> Comparison<'a> {
                 .await?;
         }
         Ok(Self { homes, ..comparison })
+    }
+
+    /// With the names under which queries read it.
+    pub fn as_known<'t>(&'t self, (id, table): TableOf<'t>) -> &'t Table {
+        self.former.get(&(id.nth(), table.id)).unwrap_or(table)
+    }
+
+    /// Both sides share a lookup's rows, unless it is unlike.
+    pub fn lookup(&self, side: Side, definition: Fingerprint) -> LookupId {
+        (definition, side == Side::New && self.unlike.contains(&definition))
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableOf<'_>> {
@@ -107,9 +146,10 @@ impl<'a> Comparison<'a> {
         let renamed = source.evolutions.get(&table.id).map_or_else(Vec::new, |it| it.renamed(table));
         for compared in &self.plans {
             let plan = compared.part(id);
-            let queries = Queries::following(plan, compared.readers(id), table, &renamed, |it| {
-                is_wanted(plan.definitions()[it].fingerprint)
-            });
+            let queries =
+                Queries::following(plan, compared.readers(id), self.as_known((id, table)), &renamed, |it| {
+                    is_wanted(plan.definitions()[it].fingerprint)
+                });
             let tenant = queries.bound.iter().find_map(|it| it.tenant_column());
             sides.extend((!queries.bound.is_empty()).then_some((compared.side, plan, queries, tenant)));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::{Fingerprint, Layout};
+use bucketsync_model::Fingerprint;
 use bucketsync_rules::{DefinitionKind, Output, Plan, Schema};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -10,10 +10,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::PreviewRequest;
+use super::copies::Copies;
 use super::gains::{GainTally, Gains};
 use super::readers::{Readers, Side, Tablets, count};
 use super::regrouping::Regrouping;
 use super::savings::Savings;
+
+const TOO_MANY_COPIES: &str = "too many rows change readers to be matched between the sources, so a row that two shards have may be \
+    counted as gained or lost although tablets keep it";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
@@ -78,6 +82,8 @@ pub struct Tally {
     places: BTreeMap<(usize, u64), i64>,
     /// The table of each of the current row's objects, and who has it on each side.
     holders: BTreeMap<u64, (String, [Tablets; 2])>,
+    /// With several sources.
+    pub copies: Option<Copies>,
     gains: GainTally,
     savings: Savings,
     pub regrouping: Regrouping,
@@ -98,13 +104,13 @@ impl Tally {
     pub fn new(
         old: Option<&Plan>,
         new: &Plan,
-        current: &Layout,
+        unlike: &BTreeSet<Fingerprint>,
         readers: [Readers; 2],
         schema: Schema,
     ) -> Self {
         let mut kept = BTreeSet::new();
         if let Some(old) = old {
-            let alike = new.definitions().iter().filter(|it| new.is_fed_as_under(it, old.layout(), current));
+            let alike = new.definitions().iter().filter(|it| !unlike.contains(&it.fingerprint));
             kept = &BTreeSet::from_iter(alike.map(|it| it.fingerprint))
                 & &old.definitions().iter().map(|it| it.fingerprint).collect();
         }
@@ -156,6 +162,7 @@ impl Tally {
                 surplus.columns.extend(excess.columns);
             }
         }
+        surplus[Side::New as usize].is_possible |= !unlike.is_empty();
         let (places, holders, gains) = Default::default();
         Self {
             definitions,
@@ -163,6 +170,7 @@ impl Tally {
             readers,
             places,
             holders,
+            copies: None,
             gains,
             savings: old.map(|old| Savings::new(old, new, &kept)).unwrap_or_default(),
             regrouping: Regrouping::default(),
@@ -186,15 +194,13 @@ impl Tally {
         let preview = &mut self.definitions[entry];
         let object = match preview.is_lookup {
             true => xxh3_64(output.data.as_bytes()),
-            false => xxh3_64_with_seed(output.object_id.as_bytes(), xxh3_64(output.object_type.as_bytes())),
+            false => object_of(output),
         };
         if !is_kept {
             let place = (entry, xxh3_64_with_seed(output.parameters.as_bytes(), object));
             *self.places.entry(place).or_default() += if side == Side::New { 1 } else { -1 };
         }
-        let readers = self.readers.each_ref().map(|readers| {
-            readers.get(&definition).and_then(|buckets| buckets.get(output.parameters)).copied().unwrap_or(0)
-        });
+        let readers = self.readers.each_ref().map(|it| readers_of(it, definition, output));
         if readers[side as usize] != 0 {
             let (_, holders) =
                 self.holders.entry(object).or_insert_with(|| (output.object_type.into(), [0; 2]));
@@ -203,9 +209,15 @@ impl Tally {
         if side == Side::New {
             let bytes = (output.object_type.len() + output.object_id.len() + output.data.len()) as u64;
             preview.bucket_bytes += if is_kept { 0 } else { bytes };
-            preview.fleet_bytes += bytes * count(readers[1] & !readers[0]);
+            preview.fleet_bytes += bytes * count(if is_kept { readers[1] & !readers[0] } else { readers[1] });
             self.regrouping.add_row(definition, bytes, count(readers[1]));
         }
+    }
+
+    /// For a second pass, over the tables that several sources have.
+    pub fn add_copy(&mut self, side: Side, definition: Fingerprint, output: Output) {
+        let tablets = readers_of(&self.readers[side as usize], definition, output);
+        self.copies.iter_mut().for_each(|it| it.add_holders(object_of(output), side, tablets));
     }
 
     pub fn end_table(&mut self) {
@@ -218,14 +230,20 @@ impl Tally {
             self.definitions[entry].rows_added += u64::from(more > 0);
             self.definitions[entry].rows_removed += u64::from(more < 0);
         }
-        while let Some((_, (table, [old, new]))) = self.holders.pop_first() {
-            if new & !old != 0 {
-                self.gains.add_row(&table, new & !old);
+        while let Some((object, (table, holders @ [old, new]))) = self.holders.pop_first() {
+            if old != new && !self.copies.as_mut().is_some_and(|it| it.keep(object, &table, holders)) {
+                self.count_row(&table, holders);
             }
-            self.losers |= old & !new;
-            self.rows_lost += count(old & !new);
-            self.rows_gained += count(new & !old);
         }
+    }
+
+    fn count_row(&mut self, table: &str, [old, new]: [Tablets; 2]) {
+        if new & !old != 0 {
+            self.gains.add_row(table, new & !old);
+        }
+        self.losers |= old & !new;
+        self.rows_lost += count(old & !new);
+        self.rows_gained += count(new & !old);
     }
 
     pub fn finish(
@@ -233,8 +251,12 @@ impl Tally {
         request: &PreviewRequest,
         refused: Tablets,
         new_columns: Vec<String>,
-        warnings: Vec<String>,
+        mut warnings: Vec<String>,
     ) -> Preview {
+        if let Some(copies) = self.copies.take() {
+            copies.rows().for_each(|(table, holders)| self.count_row(table, holders));
+            warnings.extend(copies.has_overflowed.then(|| TOO_MANY_COPIES.into()));
+        }
         for (definition, [bucket_bytes, fleet_bytes]) in self.savings.finish() {
             let preview = &mut self.definitions[self.entries[&definition].0];
             preview.bucket_bytes -= bucket_bytes;
@@ -280,4 +302,12 @@ impl Tally {
         let lost_columns = lost.columns.into_iter().collect();
         Preview { takes_rows_away, gives_access, gains, lost_columns, definitions, fleet, warnings }
     }
+}
+
+fn object_of(output: Output) -> u64 {
+    xxh3_64_with_seed(output.object_id.as_bytes(), xxh3_64(output.object_type.as_bytes()))
+}
+
+fn readers_of(readers: &Readers, definition: Fingerprint, output: Output) -> Tablets {
+    readers.get(&definition).and_then(|buckets| buckets.get(output.parameters)).copied().unwrap_or(0)
 }

@@ -134,6 +134,7 @@ fn is_within(narrower: &Selection, wider: &Selection) -> bool {
         == (wider.table.name(), &wider.expansions, &wider.keys)
         && narrower.table.optional_fields.is_subset(&wider.table.optional_fields)
         && wider.filters.iter().all(|it| narrower.filters.contains(it))
+        && spells_alike(narrower, wider)
         && match (&narrower.grouping, &wider.grouping) {
             (ours, None) => ours.as_ref().is_none_or(|it| !it.has_totals()),
             (None, Some(_)) => false,
@@ -151,6 +152,12 @@ fn is_within(narrower: &Selection, wider: &Selection) -> bool {
                     && narrower.filters.iter().all(|it| wider.filters.contains(it))
             }
         }
+}
+
+/// Whether the expressions that both have are written alike. `= 1` equals `= true`, and some sources tell those apart.
+fn spells_alike(a: &Selection, b: &Selection) -> bool {
+    a.values().all(|ours| b.values().all(|theirs| ours != theirs || ours.marks() == theirs.marks()))
+        || a.values().map(|it| (it, it.marks())).eq(b.values().map(|it| (it, it.marks())))
 }
 
 /// The columns that `ours` sends and none of `theirs` sends alike, by name if they exist. There are none without `theirs`.
