@@ -44,6 +44,12 @@ pub struct Listing {
     pub devices: Vec<Listed>,
     /// Present if there are more.
     pub next: Option<(String, String)>,
+    /// The nodes that did not say who is connected to them. Their devices are listed as away.
+    #[serde(default)]
+    pub silent_nodes: BTreeSet<String>,
+    /// The time of the answer, by a node's clock.
+    #[serde(default)]
+    pub unix_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,16 +121,19 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
     let open_since_unix_ms = u64::MAX;
     let mut query =
         Query { user_id: request.user, away_since_unix_ms, open_since_unix_ms, from: request.from, limit };
-    let (mut devices, deadline) = (Vec::new(), Instant::now() + LIST_LIMIT);
+    let (mut devices, mut silent_nodes, deadline) =
+        (Vec::new(), BTreeSet::new(), Instant::now() + LIST_LIMIT);
     loop {
-        let Listing { devices: page, next } = list_page(&node, query.clone()).await?;
+        let Listing { devices: page, next, silent_nodes: silent, unix_ms } =
+            list_page(&node, query.clone()).await?;
+        silent_nodes.extend(silent);
         devices.extend(page.into_iter().filter(|it| away_since_unix_ms.is_none() || !it.is_connected));
         if let Some(surplus) = devices.get(limit) {
             let next = Some((surplus.user_id.clone(), surplus.client_id.clone()));
             devices.truncate(limit);
-            return Ok(Json(Listing { devices, next }));
+            return Ok(Json(Listing { devices, next, silent_nodes, unix_ms }));
         } else if next.is_none() || devices.len() == limit || Instant::now() >= deadline {
-            return Ok(Json(Listing { devices, next }));
+            return Ok(Json(Listing { devices, next, silent_nodes, unix_ms }));
         }
         (query.from, query.limit) = (next, MAX_PAGE);
     }
@@ -136,7 +145,7 @@ async fn list_page(node: &Arc<Node>, query: Query) -> Result<Listing, Refused> {
     let ids = |device: &Device| (device.user_id.clone(), device.client_id.clone());
     let open =
         devices.iter().filter(|it| it.ended.is_none() && it.last_contact_unix_ms >= open_since_unix_ms);
-    let connected = still_connected(node, open.map(ids).collect()).await;
+    let (connected, silent_nodes) = still_connected(node, open.map(ids).collect()).await;
     let describe = |device: Device| Listed {
         is_revoked: revocations.covers(&device.user_id, &device.client_id),
         is_told_to_delete: device.is_told_to_delete(),
@@ -149,20 +158,27 @@ async fn list_page(node: &Arc<Node>, query: Query) -> Result<Listing, Refused> {
         sdk: device.sdk,
         app_metadata: serde_json::from_str(&device.app_metadata).unwrap_or_default(),
     };
-    Ok(Listing { devices: devices.into_iter().map(describe).collect(), next })
+    Ok(Listing {
+        devices: devices.into_iter().map(describe).collect(),
+        next,
+        silent_nodes,
+        unix_ms: now_ms(),
+    })
 }
 
-/// A node that dies does not report the end of its streams, so the living are asked.
+/// A node that dies does not report the end of its streams, so the living are asked. Also returns the nodes that did not answer.
 async fn still_connected(
     node: &Arc<Node>,
     devices: BTreeSet<(String, String)>,
-) -> BTreeSet<(String, String)> {
+) -> (BTreeSet<(String, String)>, BTreeSet<String>) {
     if devices.is_empty() {
-        return devices;
+        return Default::default();
     }
     let (names, question) = (node.member_names().await, Question::Connected(devices.clone()));
     let answers = node.ask_each::<BTreeSet<_>>(&names, question, CONNECTED_LIMIT).await;
-    answers.into_iter().flatten().flatten().collect()
+    let silent =
+        names.into_iter().zip(&answers).filter(|(_, it)| it.is_err()).map(|(name, _)| name).collect();
+    (answers.into_iter().flatten().flatten().collect(), silent)
 }
 
 /// Asks one voter after another. This node comes first, and the leader, which is surely up, second.
@@ -176,6 +192,18 @@ async fn find(node: &Arc<Node>, query: Query) -> Result<Page, Refused> {
         }
     }
     Err(Refused::unavailable(format!("no voter can list the devices just now{}", problems.concat())))
+}
+
+/// All of them. The list keeps a bounded number for one user.
+pub(super) async fn of_user(node: &Arc<Node>, user: &str) -> Result<Vec<Device>, Refused> {
+    let (mut all, mut query) =
+        (Vec::new(), Query { user_id: Some(user.into()), limit: MAX_PAGE, ..Query::default() });
+    loop {
+        let Page { devices, next } = find(node, query.clone()).await?;
+        all.extend(devices);
+        let Some(next) = next else { return Ok(all) };
+        query.from = Some(next);
+    }
 }
 
 pub(super) fn revocations(node: &Node) -> Arc<Revocations> {

@@ -1,7 +1,7 @@
 //! `bucketsync devices`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -101,8 +101,8 @@ impl List {
     async fn run(self) -> Result<()> {
         let Some(key) = &self.by else {
             let mut devices = Vec::new();
-            let next = self.visit(self.limit as usize, |device| devices.push(device)).await?;
-            return self.remote.print(&Listing { devices, next }, describe_listing);
+            let rest = self.visit(self.limit as usize, |device| devices.push(device)).await?;
+            return self.remote.print(&Listing { devices, ..rest }, describe_listing);
         };
         let mut groups = BTreeMap::<_, Group>::new();
         let count = |mut device: Listed| {
@@ -117,22 +117,23 @@ impl List {
         self.remote.print(&groups, |groups| describe_groups(key, groups))
     }
 
-    /// Returns where the list goes on, if it has more than `room` devices.
-    async fn visit(
-        &self,
-        mut room: usize,
-        mut visit: impl FnMut(Listed),
-    ) -> Result<Option<(String, String)>> {
+    /// Returns the listing without its devices. It says where the list goes on, if that has more than `room`.
+    async fn visit(&self, mut room: usize, mut visit: impl FnMut(Listed)) -> Result<Listing> {
         let (client, away_seconds) = (self.remote.connect()?, self.away.map(|away| away.as_secs()));
-        let mut from = None;
+        let (mut from, mut silent_nodes) = (None, BTreeSet::new());
         loop {
             let request =
                 ListRequest { user: self.user.clone(), away_seconds, limit: Some(MAX_PAGE.min(room)), from };
-            let Listing { devices, next } = client.post("devices", &request).await?;
+            let Listing { devices, next, silent_nodes: silent, unix_ms } =
+                client.post("devices", &request).await?;
+            silent_nodes.extend(silent);
             room = room.saturating_sub(devices.len());
             devices.into_iter().for_each(&mut visit);
             if next.is_none() || room == 0 {
-                return Ok(next);
+                for name in &silent_nodes {
+                    eprintln!("{name} did not answer, so a device that is connected to it counts as away.");
+                }
+                return Ok(Listing { devices: Vec::new(), next, silent_nodes, unix_ms });
             }
             from = next;
         }
@@ -156,7 +157,7 @@ fn cell(text: &str) -> String {
     text.replace('\n', "\\n").replace('\t', "\\t")
 }
 
-fn describe_listing(Listing { devices, next }: &Listing) -> String {
+fn describe_listing(Listing { devices, next, .. }: &Listing) -> String {
     if devices.is_empty() {
         return "No device is listed.".into();
     }

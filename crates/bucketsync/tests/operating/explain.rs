@@ -322,3 +322,72 @@ async fn joins_are_followed_no_further_than_ingest_follows_them() {
         .unwrap();
     assert!(said.contains("passes it over: its copies in all its buckets add up"), "{said:.2000}");
 }
+
+#[tokio::test]
+async fn a_restarted_node_does_not_make_it_forget_that_a_device_was_emptied() {
+    let (cluster, postgres) = start(3).await;
+    let (first, second, mut device) = (cluster.node(0), cluster.node(1), Device::new(&cluster));
+    let until = async |part| {
+        let about =
+            async || first.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await.ok();
+        wait_for(part, async || about().await.filter(|it| it.contains(part))).await.unwrap()
+    };
+    drop(device.sync(first, &postgres).await);
+    until("client left").await;
+    let order = ["devices", "revoke", "--user", "ada", "--client", "tablet-1"];
+    first.admin(&[&order[..], &["--keep-tokens"]].concat()).await.unwrap();
+    assert_has(
+        &until("every known device of theirs is revoked").await,
+        "not known to have been told to delete",
+    );
+    let mut connection = device.connect(&second.url()).await.unwrap();
+    device.complete(&mut connection).await.unwrap();
+    assert!(device.titles("jobs").is_empty());
+    drop(connection);
+    let restart = async |node: &bucketsync_testkit::Node| {
+        node.stop().await.unwrap();
+        crate::cold_starts::start_again(node).await;
+    };
+    restart(second).await;
+    first.admin(&[&order[..], &["--undo"]].concat()).await.unwrap();
+    let said = until("Device tablet-1 was last sent the empty checkpoint").await;
+    assert_has(&said, "No device of theirs is known to have been sent it");
+
+    drop(device.sync(second, &postgres).await);
+    restart(second).await;
+    until("Device tablet-1 may or may not have it, since no node remembers").await;
+}
+
+#[tokio::test]
+async fn an_offline_device_is_named_however_often_another_reconnects() {
+    let (cluster, postgres) = start(1).await;
+    let node = cluster.node(0);
+    drop(Device::new(&cluster).sync(node, &postgres).await);
+    let about =
+        async || node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await.unwrap();
+    wait_for("its end", async || about().await.contains("client left").then_some(())).await.unwrap();
+    postgres.sql("DELETE FROM jobs WHERE id = 2").unwrap();
+    let mut other = Device::new(&cluster);
+    other.tablet = bucketsync_client::Tablet::new("tablet-2", bucketsync_client::Mode::Full);
+    for _ in 0..25 {
+        drop(other.sync(node, &postgres).await);
+    }
+    assert_has(&about().await, "Device tablet-1 does not get the row now, but is offline");
+}
+
+#[tokio::test]
+async fn it_takes_a_table_as_a_query_spells_it() {
+    let postgres = postgres();
+    postgres.sql(r#"CREATE TABLE "Audit" (id int PRIMARY KEY, crew text); INSERT INTO "Audit" VALUES (1, 'north')"#).unwrap();
+    let mine = "crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())";
+    let config = format!(
+        "config: {{edition: 3}}\nstreams:\n  all:\n    auto_subscribe: true\n    queries:\n      - SELECT * FROM jobs WHERE {mine}\n      \
+         - SELECT * FROM \"Audit\" WHERE {mine}\n"
+    );
+    let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+    let question = |user, table| ["explain", "--user", user, "--table", table, "--key", "1"];
+    for table in ["Audit", r#""Audit""#, r#"PUBLIC."Audit""#] {
+        assert_has(&cluster.node(0).admin(&question("ada", table)).await.unwrap(), "The user gets the row");
+    }
+    assert_has(&refused(cluster.node(0), &question("ada", "audit")).await, "did you mean public.Audit?");
+}

@@ -1,8 +1,9 @@
 //! How a row stands with one device, as of its last complete checkpoint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
+use bucketsync_devices::{Device, SentCheckpoint};
 use bucketsync_ingest::RowReport;
 use bucketsync_model::OpId;
 
@@ -28,9 +29,44 @@ pub enum Delivery {
         is_connected: bool,
     },
     Unknown,
+    /// The list of devices has a later checkpoint of its than any node remembers the connection of.
+    Forgotten,
+    Revoked {
+        is_emptied: bool,
+    },
 }
 
-pub fn to(node: &Node, row: &RowReport, connection: &Connection, config_version: u64) -> Delivery {
+/// By client id. `latest` has each device's last connection that completed a checkpoint. A node forgets its connections when it restarts
+/// or has many more, so the voters' list says whether there was a later one.
+pub fn to_each(
+    node: &Node,
+    row: &RowReport,
+    latest: &[&Connection],
+    listed: &[Device],
+    config_version: u64,
+) -> Vec<(String, Delivery)> {
+    let mut last_sent =
+        BTreeMap::from_iter(listed.iter().filter_map(|it| Some((&it.client_id, it.last_checkpoint?))));
+    let forgotten =
+        |sent: SentCheckpoint| if sent.is_empty { Delivery::Emptied } else { Delivery::Forgotten };
+    let mut deliveries = Vec::from_iter(latest.iter().map(|connection| {
+        let completed =
+            connection.completed_unix_ms.unwrap_or(connection.started_unix_ms + connection.duration_ms);
+        let is_later = |sent: &SentCheckpoint| {
+            sent.unix_ms > completed
+                && (Some(sent.id), Some(sent.is_empty)) != (connection.last_checkpoint, connection.is_emptied)
+        };
+        let later = last_sent.remove(&connection.client_id).filter(is_later);
+        (
+            connection.client_id.clone(),
+            later.map_or_else(|| to(node, row, connection, config_version), forgotten),
+        )
+    }));
+    deliveries.extend(last_sent.into_iter().map(|(client, sent)| (client.clone(), forgotten(sent))));
+    deliveries
+}
+
+fn to(node: &Node, row: &RowReport, connection: &Connection, config_version: u64) -> Delivery {
     match connection.is_emptied {
         Some(true) => Delivery::Emptied,
         Some(false) => work_out(node, row, connection, config_version).unwrap_or(Delivery::Unknown),

@@ -11,11 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use axum::Json;
 use axum::extract::State;
+use bucketsync_devices::Device;
 use bucketsync_ingest::{DenialRequest, Reply, Request, RowReport, SourceRow};
 use bucketsync_model::OpId;
 use bucketsync_rules::{Asker, JsonObject, Plan, Subscription};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
+use self::delivery::Delivery;
 pub use self::verdict::Finding;
 use self::verdict::{Basis, Facts};
 use super::handler::{Answer, Refused, Shared, ask_ingest};
@@ -24,7 +27,10 @@ use crate::node::{Node, Question, blocking};
 const PEER_LIMIT: Duration = Duration::from_secs(2);
 /// How long a verdict waits for the commits that came before its question.
 const LAG_LIMIT: Duration = Duration::from_secs(5);
+/// How many connections are listed. Each device's latest counts all the same.
 const MAX_CONNECTIONS: usize = 20;
+/// Those that one node adds for its devices' sake. The list of devices stands in for any further ones.
+const MAX_OLDER_CONNECTIONS: usize = 200;
 
 /// A question about a user, a row, or both.
 #[derive(Default, Serialize, Deserialize)]
@@ -76,6 +82,9 @@ pub struct Connection {
     pub duration_ms: u64,
     pub bytes_sent: u64,
     pub last_checkpoint: Option<OpId>,
+    /// When that was sent. A node of release 0.5 does not say.
+    #[serde(default)]
+    pub completed_unix_ms: Option<u64>,
     /// Whether that checkpoint was a revoked device's, which has no rows. A node of release 0.4 does not say.
     pub is_emptied: Option<bool>,
     /// The version of the sync config at that checkpoint.
@@ -105,9 +114,17 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     let Some(user) = request.user.clone() else { return Ok(Json(explanation)) };
 
     let names = node.member_names().await;
-    let answers = node
-        .ask_each::<Vec<Connection>>(&names, Question::Connections { user: user.clone() }, PEER_LIMIT)
-        .await;
+    let (answers, listed) = tokio::join!(
+        node.ask_each::<Vec<Connection>>(&names, Question::Connections { user: user.clone() }, PEER_LIMIT),
+        timeout(2 * PEER_LIMIT, super::devices::of_user(&node, &user))
+    );
+    let listed = match listed {
+        Ok(Ok(devices)) => devices,
+        _ => {
+            explanation.notes.push(verdict::NO_LIST.into());
+            Vec::new()
+        }
+    };
     let (mut connections, mut has_silent_node) = (Vec::new(), false);
     for (name, answer) in names.iter().zip(answers) {
         match answer {
@@ -119,7 +136,6 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
         }
     }
     connections.sort_by_key(|it| (it.ended.is_some(), Reverse(it.started_unix_ms)));
-    connections.truncate(MAX_CONNECTIONS);
     node.cluster.barrier().await.map_err(Refused::unavailable)?;
     let (revocations, id) = (super::devices::revocations(&node), user);
     explanation.notes.extend(verdict::revocation_notes(revocations.of_user(&id)));
@@ -129,12 +145,17 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
         it.is_emptied = (!is_named).then_some(false);
     }
     let (reader, row) = (node.clone(), explanation.row.clone());
-    let user = blocking(move || read_user(&reader, request, connections, row.as_ref())).await;
-    let User { basis, askers, grants, connections, facts, limit_notes } = user.map_err(Refused::invalid)?;
+    let user = blocking(move || read_user(&reader, request, (connections, &listed), row.as_ref())).await;
+    let User { basis, askers, grants, mut connections, facts, limit_notes } =
+        user.map_err(Refused::invalid)?;
     if facts.is_some() && revocations.get(&id, None).is_some_and(|order| order.is_in_force) {
         explanation.verdict = Some(Finding::revoked());
     } else if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
-        facts.lacks_connections = has_silent_node;
+        for (client, delivery) in &mut facts.deliveries {
+            if revocations.covers(&id, client) {
+                *delivery = Delivery::Revoked { is_emptied: *delivery == Delivery::Emptied };
+            }
+        }
         facts.lacks_requests = has_silent_node && !matches!(basis, Basis::Given);
         if facts.lacks_requests && matches!(basis, Basis::UserId) {
             // They would describe a request that no device may have made.
@@ -163,10 +184,11 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     }
     explanation.notes.push(basis.note().into());
     explanation.notes.extend(limit_notes);
+    connections.truncate(MAX_CONNECTIONS);
     Ok(Json(Explanation { buckets: Some(grants), connections: Some(connections), ..explanation }))
 }
 
-/// A user's connections to this node: the open ones first, and then the newest of the others.
+/// A user's connections to this node: the open ones first, and then the newest of the others and the latest of each device.
 pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
     let (mut found, name) = (node.server.connections(user), node.cluster.status().name);
     found.sort_by_key(|it| it.ended.is_some());
@@ -179,13 +201,21 @@ pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
         duration_ms: it.duration_ms,
         bytes_sent: it.bytes_sent,
         last_checkpoint: it.last_checkpoint,
+        completed_unix_ms: it.last_checkpoint.map(|_| it.completed_unix_ms),
         is_emptied: Some(it.is_revoked),
         config_version: it.config_version,
         request: it.asker.and_then(|json| serde_json::from_str(&json).ok()),
         ended: it.ended.map(Into::into),
         detail: it.detail,
     };
-    found.into_iter().take(MAX_CONNECTIONS).map(describe).collect()
+    let (mut with_request, mut with_checkpoint) = (BTreeSet::new(), BTreeSet::new());
+    let kept = found.into_iter().enumerate().filter(|(nth, it)| {
+        let has_latest_request = it.asker.is_some() && with_request.insert(it.client_id.clone());
+        let has_latest_checkpoint =
+            it.last_checkpoint.is_some() && with_checkpoint.insert(it.client_id.clone());
+        *nth < MAX_CONNECTIONS || has_latest_request || has_latest_checkpoint
+    });
+    kept.take(MAX_CONNECTIONS + MAX_OLDER_CONNECTIONS).map(|(_, it)| describe(it)).collect()
 }
 
 /// What this node's store says about a user.
@@ -203,7 +233,7 @@ struct User {
 fn read_user(
     node: &Node,
     request: ExplainRequest,
-    connections: Vec<Connection>,
+    (connections, listed): (Vec<Connection>, &[Device]),
     row: Option<&RowReport>,
 ) -> Result<User> {
     let catalog = node.machine.store.catalog().context("no sync config is active yet")?;
@@ -242,18 +272,16 @@ fn read_user(
         for asker in askers.iter().filter(|_| through.is_none()) {
             denials.extend(node.hub.denials(asker, row.schema_and_name(), &held, unsealed)?);
         }
-        let devices = latest_of_each_device(&connections, |it| it.last_checkpoint.is_some()).into_iter();
-        let deliveries =
-            devices.map(|it| (it.client_id.clone(), delivery::to(node, row, it, catalog.version)));
+        let latest = latest_of_each_device(&connections, |it| it.last_checkpoint.is_some());
+        let deliveries = delivery::to_each(node, row, &latest, listed, catalog.version);
         let withheld = node.machine.store.snapshot().withheld();
         let is_held = withheld.is_some_and(|it| grants.keys().any(|(bucket, _)| it.covers(bucket)));
         anyhow::Ok(Facts {
             through,
             denials,
             near_misses: Ok(Vec::new()),
-            deliveries: deliveries.collect(),
+            deliveries,
             is_held,
-            lacks_connections: false,
             lacks_requests: false,
         })
     };

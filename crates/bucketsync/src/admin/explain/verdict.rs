@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use bucketsync_ingest::{NearMiss, PassedOver, RowReport, SourceRow};
 use bucketsync_model::Revocation;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::ExplainRequest;
 use super::delivery::Delivery;
 
 const NOTES_OF_A_KIND: usize = 5;
+pub const NO_LIST: &str = "No voter could list the user's devices, so those whose connections the nodes have forgotten are not counted.";
 
 #[derive(Serialize, Deserialize)]
 pub struct Finding {
@@ -17,12 +19,16 @@ pub struct Finding {
     /// Whether `granted` is false only for the requests that are known, while a node that may know others is silent.
     #[serde(default)]
     pub is_unknown: bool,
+    /// Whether the user has known devices, and all are revoked.
+    #[serde(default)]
+    pub are_devices_revoked: bool,
     pub text: String,
 }
 
 impl Finding {
     pub fn revoked() -> Self {
-        Self { granted: false, is_unknown: false, text: "No: the user is revoked, and gets no rows.".into() }
+        let text = "No: the user is revoked, and gets no rows.".into();
+        Self { granted: false, is_unknown: false, are_devices_revoked: true, text }
     }
 }
 
@@ -73,9 +79,7 @@ pub struct Facts {
     pub deliveries: Vec<(String, Delivery)>,
     /// Whether one of the user's buckets is held.
     pub is_held: bool,
-    /// Whether a node did not answer, so that the user may have other connections.
-    pub lacks_connections: bool,
-    /// Whether the requests of those connections would count, because the operator gave none.
+    /// Whether a node did not answer, and the requests of its connections would count because the operator gave none.
     pub lacks_requests: bool,
 }
 
@@ -110,7 +114,13 @@ impl Facts {
             );
         }
         let (granted, is_unknown) = (self.through.is_some(), self.is_unknown(row));
-        (Finding { granted, is_unknown, text: self.text(row, near_misses) }, notes)
+        let (are_devices_revoked, text) = (self.are_devices_revoked(), self.text(row, near_misses));
+        (Finding { granted, is_unknown, are_devices_revoked, text }, notes)
+    }
+
+    fn are_devices_revoked(&self) -> bool {
+        !self.deliveries.is_empty()
+            && self.deliveries.iter().all(|(_, it)| matches!(it, Delivery::Revoked { .. }))
     }
 
     /// Whether a request that is not known could give the user the row.
@@ -123,19 +133,21 @@ impl Facts {
     fn text(&self, row: &RowReport, near_misses: &[NearMiss]) -> String {
         let is_sent = self.deliveries.iter().any(|(_, delivery)| *delivery == Delivery::Sent);
         match (&self.through, near_misses.first().map(|it| it.passed_over.first())) {
+            (Some(bucket), _) if self.are_devices_revoked() => {
+                format!(
+                    "The user would get the row through {bucket}, but every known device of theirs is revoked."
+                )
+            }
             (Some(bucket), _) => {
-                let delivery = match self.deliveries.len() {
-                    _ if is_sent => "A device of theirs was sent a checkpoint after its last change",
-                    0 if !self.lacks_connections => {
-                        "No recent connection of theirs has completed a checkpoint"
-                    }
-                    _ => "No device of theirs is known to have been sent it as it is now",
+                let delivery = match is_sent {
+                    true => "A device of theirs was sent a checkpoint after its last change",
+                    false => "No device of theirs is known to have been sent it as it is now",
                 };
                 format!("The user gets the row through {bucket}. {delivery}.")
             }
             _ if self.is_unknown(row) => {
                 "It is not known whether the user gets the row, because a node that may have their \
-                requests did not answer. Give `--claims`, `--parameters` or `--subscribe` to try one."
+                requests did not answer. Give claims, parameters or a subscription to try one."
                     .into()
             }
             _ if row.buckets.is_empty() => why_in_no_bucket(row),
@@ -152,12 +164,12 @@ impl Facts {
 
     fn device_notes(&self) -> Vec<String> {
         if self.deliveries.is_empty() && self.through.is_none() {
-            let has = if self.lacks_connections { "is known to have" } else { "has" };
-            return vec![format!(
-                "No recent connection of theirs {has} completed a checkpoint. A device that had the row keeps it until one does."
-            )];
+            return vec![
+                "No device of theirs is known to have completed a checkpoint. One that had the row keeps it until it does.".into(),
+            ];
         }
-        let notes = self.deliveries.iter().filter_map(|(client, delivery)| {
+        // Those that are as they should be come last, since only the first few are named.
+        let notes = self.deliveries.iter().sorted_by_key(|(_, it)| *it == Delivery::Sent).filter_map(|(client, delivery)| {
             let what = match delivery {
                 Delivery::Absent if self.through.is_none() => return None,
                 Delivery::Absent => "does not get the row with its own claims, parameters and subscriptions",
@@ -175,6 +187,11 @@ impl Facts {
                     "does not get the row now, but is offline and has missed changes. If it had the row, it still has it, \
                      and gets the removal when it next syncs"
                 }
+                Delivery::Forgotten => {
+                    "may or may not have it, since no node remembers the connection of its last checkpoint, as after a restart"
+                }
+                Delivery::Revoked { is_emptied: true } => "is revoked, and was sent the empty checkpoint that takes every row away",
+                Delivery::Revoked { is_emptied: false } => "is revoked, and is not known to have been told to delete its rows",
                 Delivery::Unknown => "may or may not have it, since its request is not known",
             };
             Some(format!("Device {} {what}.", client.escape_debug()))

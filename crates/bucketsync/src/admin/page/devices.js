@@ -9,8 +9,11 @@ import { duration, element, onSubmit, opId, part, table, words } from './view.js
 const ANSWER_LIMIT_MS = 30_000;
 const HEADINGS = ['User', 'Client', 'State', 'Last contact', 'Last checkpoint sent', 'SDK', 'App'];
 
-/** @param {number} unixMs */
-const ago = (unixMs) => `${duration(Math.max(1000, Date.now() - unixMs))} ago`;
+/**
+ * `now` is by a node's clock, since the browser's may be wrong.
+ * @type {(unixMs: number, now: number) => string}
+ */
+const ago = (unixMs, now) => `${duration(Math.max(1000, now - unixMs))} ago`;
 
 /** @param {Device} device */
 function state({ is_revoked, is_connected, is_told_to_delete, ended }) {
@@ -19,13 +22,13 @@ function state({ is_revoked, is_connected, is_told_to_delete, ended }) {
   return ended && ended !== 'client_left' ? `away: ${words(ended)}` : 'away';
 }
 
-/** @type {(device: Device) => Child[]} */
-const deviceRow = (device) => [
+/** @type {(device: Device, now: number) => Child[]} */
+const deviceRow = (device, now) => [
   device.user_id,
   device.client_id,
   state(device),
-  device.is_connected ? 'now' : ago(device.last_contact_unix_ms),
-  device.last_checkpoint ? `${opId(device.last_checkpoint.id)}\n${ago(device.last_checkpoint.unix_ms)}` : '–',
+  device.is_connected ? 'now' : ago(device.last_contact_unix_ms, now),
+  device.last_checkpoint ? `${opId(device.last_checkpoint.id)}\n${ago(device.last_checkpoint.unix_ms, now)}` : '–',
   device.sdk,
   Object.entries(device.app_metadata)
     .map(([key, value]) => `${key}=${value}`)
@@ -48,12 +51,15 @@ async function list(request) {
   show(element('p', 'verdict muted', 'Asking…'));
   try {
     const answer = await ask('devices', ANSWER_LIMIT_MS, JSON.stringify(request));
-    const { devices, next } = /** @type {DeviceListing} */ (answer);
+    const { devices, next, silent_nodes, unix_ms } = /** @type {DeviceListing} */ (answer);
     const more = element('button', 'quiet', 'Next page');
     more.addEventListener('click', () => void list({ ...request, from: next }));
-    const rows = table(HEADINGS, devices.map(deviceRow), 'No device is listed.');
-    const age = element('p', 'muted', `As of ${new Date().toLocaleString()}. Press List to renew it.`);
-    show(age, element('div', 'scroll', rows), ...(next ? [more] : []));
+    const rows = table(HEADINGS, devices.map((device) => deviceRow(device, unix_ms)), 'No device is listed.');
+    const age = element('p', 'muted', `As of ${new Date(unix_ms).toLocaleString()}. Press List to renew it.`);
+    const silences = silent_nodes.map((name) =>
+      element('p', 'verdict', `${name} did not answer, so a device that is connected to it counts as away.`),
+    );
+    show(age, ...silences, element('div', 'scroll', rows), ...(next ? [more] : []));
   } catch (error) {
     show(element('p', 'verdict bad', /** @type {Error} */ (error).message));
   }

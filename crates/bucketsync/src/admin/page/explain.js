@@ -22,7 +22,7 @@ const connectionRow = (connection) => [
 
 /** @param {Explanation} explanation */
 function showExplanation({ verdict, notes, row, buckets, connections }) {
-  const tone = verdict?.is_unknown ? '' : verdict?.granted ? 'good' : 'bad';
+  const tone = verdict?.is_unknown ? '' : verdict?.granted && !verdict.are_devices_revoked ? 'good' : 'bad';
   const parts = verdict ? [element('p', `verdict ${tone}`, verdict.text)] : [];
   parts.push(element('ul', 'notes', ...notes.map((note) => element('li', '', note))));
   /** @type {(title: string, headings: string, rows: Child[][] | undefined) => void} */

@@ -95,7 +95,7 @@ export interface Grant {
 }
 
 export interface Explanation {
-  verdict: { granted: boolean; is_unknown: boolean; text: string } | null;
+  verdict: { granted: boolean; is_unknown: boolean; are_devices_revoked: boolean; text: string } | null;
   notes: string[];
   row: { buckets: { bucket: string; object_type: string; object_id: string; op: number }[] } | null;
   buckets: Grant[] | null;
@@ -118,4 +118,6 @@ export interface Device {
 export interface DeviceListing {
   devices: Device[];
   next: [string, string] | null;
+  silent_nodes: string[];
+  unix_ms: number;
 }

@@ -82,7 +82,9 @@ impl Inspector {
         let named = table.split_once(':').and_then(|(id, rest)| Some((state.layout().position(id)?, rest)));
         let (only, table) = named.map_or((None, table), |(nth, rest)| (Some(nth), rest));
         let sources = state.sources.ids().filter(|id| only.is_none_or(|nth| nth == id.nth()));
-        let tables = sources.filter_map(|id| Some((id, find_table(&state.sources[id], table)?)));
+        // It may be spelt as the source has it, or as a query would.
+        let find = |source| find_table(source, table).or_else(|| find_table(source, &unquoted(table)));
+        let tables = sources.filter_map(|id| Some((id, find(&state.sources[id])?)));
         let reports = tables.map(|(id, table)| self.row_in((&state, id), table, key.clone()));
         let reports = futures::future::try_join_all(reports).await?.into_iter();
         // A source that could not be asked may be the one that has the row.
@@ -92,8 +94,17 @@ impl Inspector {
             SourceRow::Unknown { .. } => 2,
             _ => 3,
         };
-        let unknown =
-            || Refusal::Invalid(format!("{table} is not published, or the sync config does not read it"));
+        let unknown = || {
+            let mut names = state.sources.iter().flat_map(|it| it.tables.values()).flat_map(|it| it.names());
+            let meant = unquoted(table).to_lowercase();
+            let is_near = |it: &&TableName| {
+                [it.to_string(), it.name.clone()].iter().any(|it| it.to_lowercase() == meant)
+            };
+            Refusal::Invalid(match names.find(is_near) {
+                Some(near) => format!("no synced table is called {table}; did you mean {near}?"),
+                None => format!("{table} is not published, or the sync config does not read it"),
+            })
+        };
         reports.min_by_key(rank).ok_or_else(unknown)
     }
 
@@ -344,4 +355,15 @@ fn find_table<'a>(source: &'a SourceState, table: &str) -> Option<(&'a TableName
     });
     let (names, parts): (Vec<_>, Vec<_>) = found.unzip();
     Some((names.first()?, parts))
+}
+
+/// A name as SQL reads it: what is not in double quotes is folded to lower case.
+fn unquoted(name: &str) -> String {
+    let parts = name.split('"').collect_vec();
+    let read = |(nth, part): (usize, &&str)| match *part {
+        _ if nth % 2 == 1 => part.to_string(),
+        "" if 0 < nth && nth + 1 < parts.len() => '"'.into(),
+        _ => part.to_lowercase(),
+    };
+    parts.iter().enumerate().map(read).collect()
 }
