@@ -47,6 +47,10 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             let server = node.server.clone();
             encode(Ok(blocking(move || server.connected_among(devices)).await))
         }
+        Question::TornDown => {
+            node.torn_down_at.send_replace(Some(std::time::Instant::now()));
+            encode(Ok(()))
+        }
         Question::InventoryForErasure => encode(erasure::take_inventory(node).await.map_err(unavailable)),
         Question::EraseFiles(order) => encode(erasure::erase(node, *order).await.map_err(unavailable)),
         Question::ConfirmErasure(of) => encode(erasure::confirm(node, of).await.map_err(unavailable)),

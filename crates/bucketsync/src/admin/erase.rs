@@ -125,9 +125,29 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
         let why = format!("it is down; start it, or delete its disk and add `--forget {name}`");
         nodes.push(NodeErasure::failed(name, why));
     }
+    let departed = signed_off(&node, &nodes).await;
+    nodes.retain(|node| !departed.contains(&node.name));
     let archive = erase_archive(&node, &nodes).await;
     let mut problems = nodes.iter().map(|node| &node.problem).chain(archive.iter().map(|it| &it.problem));
     Ok(Json(Erasure { done: problems.all(Option::is_none), nodes, archive }))
+}
+
+/// Those of the nodes that failed, and that have deleted their data before or during the erasure. A read replica is on the voters' lists
+/// from before it gets any data until it signs off, so one that is on none and does not answer holds nothing.
+async fn signed_off(node: &Node, nodes: &[NodeErasure]) -> Vec<String> {
+    let failed = Vec::from_iter(nodes.iter().filter(|it| it.problem.is_some()).map(|it| it.name.clone()));
+    if failed.is_empty() {
+        return failed;
+    }
+    let cluster = &node.cluster;
+    let (mut silent, members) = tokio::join!(cluster.absent(failed), cluster.members());
+    // A voter that does not answer may be the only one that lists it.
+    let has_every_list = members.iter().all(|it| !it.voter || it.status.is_some());
+    let (listed, recorded) = tokio::join!(cluster.absent_replicas(&[]), cluster.recorded_replicas(&[]));
+    let Some(recorded) = recorded.ok().filter(|_| has_every_list) else { return Vec::new() };
+    let known = Vec::from_iter(members.into_iter().map(|it| it.name).chain(listed).chain(recorded));
+    silent.retain(|name| !known.contains(name));
+    silent
 }
 
 /// `None` if no voter has an archive. This node may be a read replica, which needs no such setting.

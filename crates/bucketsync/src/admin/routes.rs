@@ -1,6 +1,7 @@
 //! The admin routes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::header;
@@ -16,10 +17,11 @@ use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
 use super::{access, archive, deploy, devices, erase, explain, metrics, status, verify};
-use crate::node::{self, Node, Reloaded, blocking};
+use crate::node::{self, Node, Question, Reloaded, blocking};
 
 /// The largest body of an admin request: room for a sync config of 4 MiB, escaped as JSON.
 const MAX_BODY_BYTES: usize = 8 << 20;
+const NOTICE_LIMIT: Duration = Duration::from_secs(3);
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
 
 pub fn routes(node: Arc<Node>) -> Router {
@@ -215,6 +217,7 @@ async fn teardown(State(node): Shared) -> Answer<Vec<String>> {
     let Reply::TornDown { dropped_slots } = ask_ingest(&node, ingest::Request::Teardown).await? else {
         return Err(Refused::unexpected_reply());
     };
+    node.ask_each::<()>(&node.member_names().await, Question::TornDown, NOTICE_LIMIT).await;
     Ok(Json(dropped_slots))
 }
 

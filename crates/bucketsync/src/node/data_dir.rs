@@ -148,12 +148,19 @@ impl DataDir {
     /// The file's hash, and the version in the cluster's reply.
     pub fn offered_config(&self) -> (Option<u64>, Option<u64>) {
         let text = fs::read_to_string(self.path_of(Part::OfferedConfig)).unwrap_or_default();
-        let mut numbers = text.split(' ').map(|number| number.parse().ok());
-        (numbers.next().flatten(), numbers.next().flatten())
+        // Earlier releases wrote no check. A damaged hash would make the file pass for an edited one.
+        match text.split(' ').map(|number| number.parse::<u64>().ok()).collect::<Vec<_>>()[..] {
+            [hash] => (hash, None),
+            [hash, version] => (hash, version),
+            [Some(hash), Some(version), check] if check == Some(hash ^ version) => {
+                (Some(hash), Some(version))
+            }
+            _ => (None, None),
+        }
     }
 
     pub fn set_offered_config(&self, hash: u64, version: u64) -> io::Result<()> {
-        self.replace(Part::OfferedConfig, &format!("{hash} {version}"))
+        self.replace(Part::OfferedConfig, &format!("{hash} {version} {}", hash ^ version))
     }
 
     /// For a part that is a file of one number.
@@ -176,7 +183,8 @@ impl DataDir {
 
     pub fn mark_refilled(&self) -> io::Result<()> {
         ignore_missing(fs::remove_dir_all(self.path_of(Part::Quarantine)))?;
-        fs::remove_file(self.path_of(Part::Damaged))
+        fs::remove_file(self.path_of(Part::Damaged))?;
+        File::open(&self.path)?.sync_all()
     }
 
     /// Moves the store and the index aside. They are kept, since no peer may turn out to have a better copy.
@@ -197,7 +205,11 @@ impl DataDir {
 
     /// Deletes everything but the lock. If this is cut short, the next start takes what is left for damaged, and refills it.
     pub fn wipe(&self) -> io::Result<()> {
-        self.mark_damaged("an ephemeral replica was stopped while it wiped its disk")?;
+        if self.mark_damaged("an ephemeral replica was stopped while it wiped its disk").is_err() {
+            // A full disk still has room for an empty file.
+            File::create(self.path_of(Part::Damaged))?;
+            File::open(&self.path)?.sync_all()?;
+        }
         for part in Part::ALL.into_iter().rev().filter(|&part| part != Part::Lock) {
             let mut attempts = 1..WIPE_ATTEMPTS;
             // A merge that is still running may add a file.
@@ -339,6 +351,17 @@ mod tests {
         }
         fs::write(&lock, text(REVISION + 1)).unwrap();
         assert!(refusal(dir.path()).contains("a later release has opened it"));
+    }
+
+    #[test]
+    fn a_damaged_digit_makes_no_config_file_pass_for_an_edited_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let data_dir = DataDir::open(dir.path()).unwrap();
+        data_dir.set_offered_config(12345, 7).unwrap();
+        assert_eq!(data_dir.offered_config(), (Some(12345), Some(7)));
+        let path = data_dir.path_of(Part::OfferedConfig);
+        fs::write(&path, fs::read_to_string(&path).unwrap().replacen('1', "2", 1)).unwrap();
+        assert_eq!(data_dir.offered_config(), (None, None));
     }
 
     #[test]

@@ -76,6 +76,8 @@ pub enum Question {
     ExpectedReplicas,
     /// Answered with those of these user ids and client ids that have a stream open on the node.
     Connected(BTreeSet<(String, String)>),
+    /// An operator has run `teardown`, so the voters may be about to go.
+    TornDown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -222,6 +222,7 @@ fn assemble(
         devices: devices::Devices::new(&data_dir.devices())?,
         expected_replicas: Default::default(),
         draining: CancellationToken::new(),
+        torn_down_at: Default::default(),
         admin,
         data_dir,
         has_peers,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use bucketsync_cluster::Role;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -18,12 +18,24 @@ pub async fn stop(node: &Arc<Node>, is_ephemeral: bool) -> Result<()> {
     // Any other role may be a voter's, whose disk can hold the only copy of a published checkpoint.
     if is_ephemeral && settled_role(|| node.cluster.status().role, ROLE_PATIENCE).await == Role::Replica {
         let wiper = node.clone();
-        let wipe = async { tokio::task::spawn_blocking(move || wiper.data_dir.wipe()).await? };
-        let name = node.cluster.status().name;
-        node.cluster.depart(wipe).await.with_context(|| {
-            format!("cannot sign off; delete this node's disk, and run `bucketsync erase --forget {name}`")
-        })?;
-        info!("deleted this replica's data, and signed off");
+        let (name, is_torn_down, mut is_wiped) = (node.cluster.status().name, is_torn_down(node), false);
+        let wipe = async {
+            tokio::task::spawn_blocking(move || wiper.data_dir.wipe()).await??;
+            is_wiped = true;
+            Ok(())
+        };
+        let forget = format!("run `bucketsync erase --forget {name}`");
+        match node.cluster.depart(wipe).await {
+            Ok(()) => info!("deleted this replica's data, and signed off"),
+            // The voters of a cluster that is being uninstalled stop together with its replicas.
+            Err(error) if is_wiped && is_torn_down => {
+                warn!(%error, "deleted this replica's data, and did not sign off; if the cluster is used again, {forget}")
+            }
+            Err(error) if is_wiped => {
+                bail!("deleted this replica's data, but cannot sign off: {error}; {forget}")
+            }
+            Err(error) => bail!("cannot delete this replica's data: {error}; delete its disk, and {forget}"),
+        }
         return Ok(());
     }
     if is_ephemeral {
@@ -33,6 +45,12 @@ pub async fn stop(node: &Arc<Node>, is_ephemeral: bool) -> Result<()> {
     }
     node.cluster.shutdown().await;
     Ok(())
+}
+
+/// Whether nothing has been read from the source since a `teardown`.
+fn is_torn_down(node: &Node) -> bool {
+    let staleness = node.freshness.staleness(node.machine.store.published());
+    node.torn_down_at.borrow().is_some_and(|then| staleness.is_none_or(|age| age >= then.elapsed()))
 }
 
 /// A replica counts as starting while it looks for another feeder, as when both are scaled away at once.

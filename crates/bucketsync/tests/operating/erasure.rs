@@ -289,8 +289,7 @@ async fn an_ephemeral_replica_leaves_no_data_and_no_name_but_a_voter_keeps_its_d
     assert!(replica.stop().await.unwrap().success(), "{}", replica.log());
     let left = replica.data_files();
     assert!(left.iter().all(|(path, _)| path.ends_with("lock")), "{left:?}");
-    // For ten seconds the voters still know it as a recent caller.
-    wait_for("an erasure", async || node.admin(&["erase"]).await.ok()).await.unwrap();
+    node.admin(&["erase"]).await.unwrap();
 
     // It can start again, and is then remembered like any other if it has no time to drain.
     start_again(replica).await;
@@ -479,4 +478,59 @@ async fn an_open_transaction_keeps_no_file_and_still_commits_whole() {
     session.batch_execute("COMMIT").await.unwrap();
     Device::new(&cluster).sync(node, &postgres).await;
     node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_voters_still_know_of_a_replica_once_the_record_has_lost_it() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (voters, replica) = (&cluster.nodes()[..3], cluster.node(3));
+    cluster.nodes().iter().for_each(Node::kill);
+    voters.iter().try_for_each(|it| it.wipe().and_then(|()| it.start())).unwrap();
+    futures::future::try_join_all(voters.iter().map(Node::wait_ready)).await.unwrap();
+    let is_down = format!("{}: NOT erased: it is down", replica.peer_address());
+    assert_has(&refused(&voters[0], &["erase"]).await, &is_down);
+
+    voters[0].admin(&["teardown", "--yes"]).await.unwrap();
+    voters[0].deploy(RULES).await.unwrap();
+    assert_has(&refused(&voters[0], &["erase"]).await, &is_down);
+    voters[0].admin(&["erase", "--forget", &replica.peer_address().to_string()]).await.unwrap();
+    voters[0].admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_learner_that_comes_to_vote_asks_for_no_replica_that_has_gone() {
+    let postgres = postgres();
+    let cluster =
+        builder(&postgres, 1).replicas(3).env("BUCKETSYNC_EPHEMERAL", "true").start().await.unwrap();
+    let [voter, learner, leaving, killed] = [0, 1, 2, 3].map(|nth| cluster.node(nth));
+    let name = |node: &Node| node.peer_address().to_string();
+    voter.admin(&["voters", "add-learner", &name(learner)]).await.unwrap();
+    let lists_both = async || {
+        let list = fs::read(learner.data_dir().join("log/replicas")).ok()?;
+        [leaving, killed].iter().all(|it| holds(&list, &name(it))).then_some(())
+    };
+    wait_for("the learner's list", lists_both).await.unwrap();
+    assert!(leaving.stop().await.unwrap().success());
+    killed.kill();
+    voter.admin(&["erase", "--forget", &name(killed)]).await.unwrap();
+    voter.admin(&["voters", "add", &name(learner)]).await.unwrap();
+    voter.admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ephemeral_replica_need_not_sign_off_after_a_teardown() {
+    for is_torn_down in [false, true] {
+        let mut postgres = postgres();
+        let builder = builder(&postgres, 1).replicas(1).env("BUCKETSYNC_EPHEMERAL", "true");
+        let cluster = builder.start().await.unwrap();
+        let (voter, replica) = (cluster.node(0), cluster.node(1));
+        if is_torn_down {
+            voter.admin(&["teardown", "--yes"]).await.unwrap();
+        }
+        // The sign-off needs the record too.
+        postgres.stop().unwrap();
+        assert_eq!(replica.stop().await.unwrap().success(), is_torn_down, "{}", replica.log());
+        assert!(replica.data_files().iter().all(|(path, _)| path.ends_with("lock")), "{}", replica.log());
+    }
 }

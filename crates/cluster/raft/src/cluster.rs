@@ -296,7 +296,10 @@ impl Cluster {
     }
 
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
-        let voters = named(&self.node.storage.log().membership()).voters();
+        let membership = named(&self.node.storage.log().membership());
+        // A learner keeps a list too, for when it votes.
+        let learners = membership.learners.iter().filter(|_| !gone.is_empty()).cloned();
+        let voters = Vec::from_iter(membership.voters().into_iter().chain(learners));
         let ask = async |voter: &String| match timeout(
             LEADER_WAIT,
             self.call(voter, Request::Replicas { forget: gone.to_vec(), record: None }),
@@ -472,7 +475,7 @@ impl Cluster {
     /// so that no erasure waits for it. Nothing is received in between, and nothing is forgotten if `wipe` fails.
     pub async fn depart(&self, wipe: impl Future<Output = std::io::Result<()>>) -> Result<(), Error> {
         let node = &self.node;
-        let (name, voters) = (self.status().name, named(&node.storage.log().membership()).voters());
+        let (name, membership) = (self.status().name, named(&node.storage.log().membership()));
         node.tasks.stop();
         node.tasks.ended().await;
         let _paused = node.storage.applier().pause().await;
@@ -480,7 +483,7 @@ impl Cluster {
         let _ = node.storage.applier().flush().await;
         node.storage.log().close();
         let outcome = match wipe.await {
-            Ok(()) => node.sign_off.send(name, &voters).await,
+            Ok(()) => node.sign_off.send(name, &membership.voters(), &membership.learners).await,
             Err(error) => Err(Error::unavailable(error)),
         };
         self.resources.release();

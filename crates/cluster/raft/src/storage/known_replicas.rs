@@ -4,7 +4,7 @@
 //! since that one's disk may be new. Only an operator takes a name off.
 //!
 //! Every voter's disk may be lost or restored, so the leader also keeps its list in the witness's record. An empty replica takes
-//! no data until its name is there.
+//! no data until its name is there. The leader takes the record's names into its own list, since the record may be lost in its turn.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,14 +30,16 @@ pub struct KnownReplicas {
     applicants: Mutex<BTreeSet<String>>,
     /// On the leader: those that the record had when it was last read.
     recorded: Mutex<BTreeSet<String>>,
+    /// A record that was read before one of these was taken off must not bring that name back.
+    forgotten: Mutex<BTreeSet<String>>,
 }
 
 impl KnownReplicas {
     /// Blocks while it reads its file.
     pub fn open(log: Arc<Log>, file: Sidecar) -> Self {
         let names: BTreeSet<String> = file.load().unwrap_or_default();
-        let (applicants, recorded) = Default::default();
-        Self { log, file, names: names.clone().into(), saved: names.into(), applicants, recorded }
+        let (applicants, recorded, forgotten) = Default::default();
+        Self { log, file, names: names.clone().into(), saved: names.into(), applicants, recorded, forgotten }
     }
 
     pub fn add(&self, names: impl IntoIterator<Item = String>) {
@@ -65,6 +67,8 @@ impl KnownReplicas {
 
     pub fn note_recorded(&self, names: BTreeSet<String>) {
         self.applicants.lock().retain(|name| !names.contains(name));
+        let forgotten = self.forgotten.lock();
+        self.add(names.difference(&forgotten).cloned());
         *self.recorded.lock() = names;
     }
 
@@ -73,6 +77,7 @@ impl KnownReplicas {
     }
 
     pub async fn forget(&self, gone: &[String]) -> io::Result<()> {
+        self.forgotten.lock().extend(gone.iter().cloned());
         for names in [&self.names, &self.applicants, &self.recorded] {
             names.lock().retain(|name| !gone.contains(name));
         }

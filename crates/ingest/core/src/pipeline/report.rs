@@ -48,6 +48,8 @@ impl Pipeline {
         let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());
         let leftovers = leftovers.or_else(|| sources.iter().find_map(|it| it.copies.leftovers()));
         let leftovers = leftovers.or(may_moves_keep_rows.then_some("a tenant is moving"));
+        let leftovers = leftovers
+            .or(writer.has_unserved_groups().then_some("the totals of a standby config are being updated"));
         status.update(|status| status.leftovers = leftovers.map(String::from));
         deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
         if sources.are_several() {
