@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bucketsync_config::{Config, Connection, Postgres, Source as Settings};
 use bucketsync_disk::NamelessFiles;
-use bucketsync_ingest::{NamedSource, Source, leave_source, release_record};
+use bucketsync_ingest::{NamedSource, OWNER_FIELD, Source, leave_source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
+use itertools::Itertools;
 
 /// How long a source that has been removed is given to drop its slot.
 const LEAVING_LIMIT: Duration = Duration::from_secs(10);
@@ -96,6 +97,13 @@ pub async fn advice(settings: &Settings) -> Option<(&'static str, &'static str)>
     ))
 }
 
+/// Whether the record in this source says which cluster owns it. False if that cannot be read.
+pub async fn names_an_owner(settings: &Settings) -> bool {
+    let Ok(connection) = open_one(settings, None).connect(0).await else { return false };
+    let control = connection.control();
+    control.keeps_record() && control.record().await.is_ok_and(|it| it.fields.contains_key(OWNER_FIELD))
+}
+
 /// Drops the slot of a source that has been removed from the cluster. Returns its name, if there was one.
 pub async fn leave(config: &Config, id: &str, dataset: u64) -> Result<Vec<String>> {
     let connection = config.connections.iter().skip(1).find(|it| it.id == id);
@@ -107,15 +115,25 @@ pub async fn leave(config: &Config, id: &str, dataset: u64) -> Result<Vec<String
     Ok(left.map_err(|_| anyhow!("it does not answer"))??)
 }
 
-/// For a cluster that has stopped. Returns the slots that it dropped.
-pub async fn tear_down(config: &Config, slot: Option<String>) -> Result<Vec<String>> {
-    if let [only] = &config.connections[..] {
+/// For sources that no cluster reads any more. Returns the slots that it dropped.
+///
+/// Of several, each must be named in `ids`. An idle slot may be a live cluster's that is between two leaders.
+pub async fn tear_down(config: &Config, ids: &[String], slot: Option<String>) -> Result<Vec<String>> {
+    let all = || config.connections.iter().map(|it| &it.id);
+    if let Some(unknown) = ids.iter().find(|&id| !all().contains(id)) {
+        bail!("the file has no source `{unknown}`; it has {}", all().join(", "));
+    } else if let [only] = &config.connections[..] {
         return tear_down_one(&only.source, slot).await;
     }
-    ensure!(slot.is_none(), "with --slot, list only that slot's connection in the file");
+    ensure!(
+        !ids.is_empty(),
+        "the file lists several sources, so name those that are no longer read. For all of them, add `--source {}`",
+        all().join(",")
+    );
+    ensure!(slot.is_none() || ids.len() == 1, "with --slot, name only that slot's source");
     let mut dropped = Vec::new();
-    for Connection { id, source, .. } in &config.connections {
-        dropped.extend(tear_down_one(source, None).await.with_context(|| format!("source `{id}`"))?);
+    for Connection { id, source, .. } in config.connections.iter().filter(|it| ids.contains(&it.id)) {
+        dropped.extend(tear_down_one(source, slot.clone()).await.with_context(|| format!("source `{id}`"))?);
     }
     Ok(dropped)
 }

@@ -23,7 +23,11 @@ impl Diagnostic {
     }
 
     pub(crate) fn from_yaml(origin: &str, error: &YamlError) -> Self {
-        Self::new(origin, error.location(), UserMessageFormatter.format_message(error.original_error()))
+        // The line is not shown, since it may hold a password.
+        let message = UserMessageFormatter.format_message(error.original_error());
+        let fix =
+            if message.contains("a tab") || message.contains("tabs") { "; indent with spaces" } else { "" };
+        Self::new(origin, error.location(), format!("{message}{fix}"))
     }
 }
 

@@ -193,7 +193,7 @@ pub async fn get(
     Extension(sight): Extension<Sight>,
     Query(StatusQuery { detail }): Query<StatusQuery>,
 ) -> Json<Status> {
-    let (source, members) = tokio::join!(node.source_status(), node.members());
+    let (mut source, members) = tokio::join!(node.source_status(), node.members());
     let answering = members.iter().filter(|member| member.status.is_some());
     let names: Vec<_> = answering.map(|member| member.name.clone()).collect();
     let reports = node.ask_each::<Report>(&names, Question::Report, PEER_LIMIT).await;
@@ -211,6 +211,13 @@ pub async fn get(
     let history = if detail { node.history.samples() } else { Vec::new() };
     let buckets = if detail { Some(rankings(&node, sight).await) } else { None };
     let problems = problems(&own, source.as_ref(), &nodes);
+    // A check of the source knows neither of a rename that is followed, nor of a deploy that waits for its migration.
+    let is_explained = |warning: &String| {
+        warning.split_once(" does not exist").is_some_and(|(subject, _)| {
+            subject.contains("column ") && problems.iter().any(|it| it.contains(&format!("{subject} ")))
+        })
+    };
+    source.iter_mut().for_each(|source| source.warnings.retain(|it| !is_explained(it)));
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.lockout_warnings));
@@ -243,7 +250,10 @@ fn describe_trouble(source: &ingest::SourceStatus) -> Option<String> {
     let waiting = || {
         format!("source `{id}` waits for `{}`, whose revocations must come first", waits_for.join("` and `"))
     };
-    let stopped = stopped_because.as_ref().map(|why| format!("source `{id}` is not being read: {why}"));
+    let stopped = stopped_because.as_ref().map(|why| {
+        let why = why.replace("`bucketsync adopt --yes`", &format!("`bucketsync adopt --yes --source {id}`"));
+        format!("source `{id}` is not being read: {why}")
+    });
     stopped.or_else(|| (!waits_for.is_empty()).then(waiting))
 }
 
@@ -257,9 +267,13 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
             problems.extend(
                 source.contested_because.iter().map(|why| format!("write checkpoints are refused: {why}")),
             );
-            problems.extend(source.problems.iter().map(|problem| problem.message.clone()));
-            let deploy_error = source.deploy.as_ref().and_then(|deploy| deploy.error.as_ref());
-            problems.extend(deploy_error.map(|why| format!("the deploy is stuck: {why}")));
+            let stops = source.sources.iter().map(|it| &it.reading).chain([&source.reading]);
+            let stops = Vec::from_iter(stops.flat_map(|it| &it.stopped_because));
+            let messages = source.problems.iter().map(|problem| problem.message.clone());
+            problems.extend(messages.filter(|it| !stops.iter().any(|why| it.ends_with(*why))));
+            problems.extend(source.deploy.iter().filter_map(|deploy| {
+                Some(format!("sync config {} is not active yet: {}", deploy.version, deploy.error.as_ref()?))
+            }));
         }
     }
     let others = nodes.iter().filter(|member| member.name != own.cluster.name);

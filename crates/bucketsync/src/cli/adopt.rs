@@ -59,6 +59,7 @@ impl Adopt {
             ensure!(started.elapsed() < PATIENCE, "the leader is not reading {address}: {why}");
             sleep(POLL).await;
         };
-        self.remote.print(&address, |address| format!("The source is now {address}. {next}"))
+        let source = id.map_or("The source".into(), |id| format!("Source `{id}`"));
+        self.remote.print(&address, |address| format!("{source} is now {address}. {next}"))
     }
 }

@@ -141,6 +141,9 @@ pub struct Teardown {
     /// With no node running: the service config, for its source
     #[arg(short, long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// With a --config that lists several sources: the ids of those that are no longer read
+    #[arg(long, value_name = "ID", value_delimiter = ',', requires = "config")]
+    source: Vec<String>,
     /// With --config: the slot to drop, if several clusters have used this database
     #[arg(long, requires = "config")]
     slot: Option<String>,
@@ -156,7 +159,8 @@ impl Teardown {
         );
         let dropped: Vec<String> = match self.config {
             Some(path) => {
-                sources::tear_down(&ConfigFile { config: Some(path) }.load()?.config, self.slot).await?
+                sources::tear_down(&ConfigFile { config: Some(path) }.load()?.config, &self.source, self.slot)
+                    .await?
             }
             None => self.remote.connect()?.post("teardown", &()).await?,
         };

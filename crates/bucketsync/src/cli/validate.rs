@@ -233,6 +233,15 @@ async fn check_sources(config: &Config, compiled: Option<&(&SyncFile, Plan)>, fi
             .map(|it| it.of_source(&layout, nth));
         let (id, mut findings) = ((!layout.is_single()).then_some(&*connection.id), Findings::default());
         let schema = check_source(&connection.source, id, file.zip(plan.as_ref()), &mut findings).await;
+        if nth > 0 && schema.is_some() && sources::names_an_owner(&connection.source).await {
+            let message =
+                "it has the record that a cluster keeps in its first source, so it seems to be a copy";
+            let fix = format!(
+                "if it is new to the cluster, run `bucketsync adopt --yes --source {}` after the restart",
+                connection.id
+            );
+            findings.push("notice", &source_origin(id), message.into(), Some(fix));
+        }
         (findings, schema)
     });
     let (found, schemas): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();

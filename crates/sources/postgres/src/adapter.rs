@@ -239,7 +239,8 @@ impl source::Connection for Connection {
         let name = &self.database.publication;
         match self.catalog.lock().await.describe(wanted).await? {
             None => Err(Lasting(format!(
-                "publication {name} does not exist; run CREATE PUBLICATION {name} FOR TABLE <the synced tables>"
+                "publication {name} does not exist; run CREATE PUBLICATION {name} FOR TABLE <the synced tables>. \
+                 If the database was dropped and made again, load its dump instead, and then run `adopt`"
             ))),
             Some(publication) if !publication.omitted_actions.is_empty() => Err(Lasting(format!(
                 "publication {name} leaves out {}; run ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')",

@@ -153,6 +153,11 @@ impl Postgres {
         Ok(run(psql.env("PGCLIENTENCODING", "UTF8").stdin(input))?.trim_end().to_owned())
     }
 
+    /// The folder of its programs.
+    pub fn bin(&self) -> &std::path::Path {
+        self.installation.bin()
+    }
+
     /// Runs `pg_dump`, `pg_restore` or the like against this server, as a role that needs no password.
     pub fn tool(&self, program: &str, role: &str, arguments: &[&str]) -> Result<String> {
         let url = format!("postgresql://{role}@{}/postgres", self.address());

@@ -5,6 +5,9 @@ use std::fmt;
 use bucketsync_rules::{Diagnostic, Place};
 use bucketsync_source_api::Severity;
 
+pub const ADD_COLUMN: &str = "give the table that column, or deploy a sync config with the right name. To deploy ahead of the \
+    migration that adds it, use `bucketsync deploy --before-migration`";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Finding {
     pub severity: Severity,
@@ -14,6 +17,15 @@ pub struct Finding {
     pub fix: String,
     /// A query reads a table that the source does not have, or does not publish.
     pub is_missing_table: bool,
+}
+
+impl Finding {
+    /// For a config that has been recorded, and that waits for what is missing.
+    pub(crate) fn awaited(self) -> Self {
+        let fix =
+            "run the migration that the deploy is waiting for, or deploy a sync config with the right name";
+        if self.fix == ADD_COLUMN { Self { fix: fix.into(), ..self } } else { self }
+    }
 }
 
 impl From<Diagnostic> for Finding {

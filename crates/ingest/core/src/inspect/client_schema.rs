@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bucketsync_rules::{ClientType, ParameterType, Plan};
+use bucketsync_rules::{ClientType, ParameterType, Plan, StarLimit};
 use bucketsync_source_api::{Table, WhenAwaited};
 use serde::{Deserialize, Serialize};
 
@@ -57,13 +57,22 @@ impl ClientSchema {
     }
 
     pub(super) fn of<'a>(plan: &Plan, tables: impl IntoIterator<Item = &'a Table>) -> Self {
+        Self::limited(plan, tables, |_| &[])
+    }
+
+    /// Without the columns that `*` leaves out of each table beside a mask.
+    fn limited<'a>(
+        plan: &Plan,
+        tables: impl IntoIterator<Item = &'a Table>,
+        limits: impl Fn(&Table) -> &'a [StarLimit],
+    ) -> Self {
         let tables = Vec::from_iter(tables);
         let streams = plan.stream_parameters(&source_tables(tables.iter().copied()));
         let (mut schema, readers) = (Self { streams, ..Self::default() }, ReaderIndex::new(plan));
         for table in tables {
             let under_each_name = source_tables([table]);
             let synced = readers.of(table.names()).into_iter();
-            let synced = synced.flat_map(|it| plan.synced_columns(it, &under_each_name));
+            let synced = synced.flat_map(|it| plan.synced_columns(it, &under_each_name, limits(table)));
             synced.for_each(|(name, columns)| schema.add(name, columns));
         }
         schema
@@ -106,6 +115,10 @@ impl Inspector {
                 tables.extend(own.cloned());
             }
         }
-        Ok(ClientSchema::of(&plan, &tables))
+        let limits = |table: &Table| {
+            let mut all = state.sources.iter().flat_map(|it| it.tables.values());
+            all.find(|it| it.name == table.name).map_or(&[][..], |it| &it.evolution.star_limits)
+        };
+        Ok(ClientSchema::limited(&plan, &tables, limits))
     }
 }

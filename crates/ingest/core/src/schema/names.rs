@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_rules::{MissingColumn, Plan, Remedy, Star, TablePattern};
+use bucketsync_rules::{MissingColumn, Place, Plan, Remedy, Star, TablePattern, sql_name};
 use bucketsync_source_api::{Severity, Table, TableName};
 use itertools::Itertools;
 
 use super::{Excluded, SourceSchema};
-use crate::api::finding::Finding;
+use crate::api::finding::{ADD_COLUMN, Finding};
 use crate::rows::rules::{ReaderIndex, views};
 
 /// A name in one definition that does not resolve, or not wholly.
@@ -75,7 +75,12 @@ pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
             let name = TableName { schema: pattern.schema.clone(), name: pattern.table.clone() };
             if !existing.contains(&name) {
                 let problem = format!("{} does not exist", schema.resolved(name.clone()));
-                let finding = missing_table(pattern, problem, schema.missing_table_fix.into());
+                let written = written_at(plan, &pattern.place);
+                let fix = match written != name.name && written.eq_ignore_ascii_case(&name.name) {
+                    true => format!("{}. Otherwise {}", spell(written), schema.missing_table_fix),
+                    false => schema.missing_table_fix.into(),
+                };
+                let finding = missing_table(pattern, problem, fix);
                 found.push(Unresolved { definition, subject: Subject::Table(name), finding });
             }
         }
@@ -115,25 +120,47 @@ fn missing_columns(
             } else {
                 Subject::Output(table.name.clone())
             };
-            Unresolved { definition, subject, finding: missing_column(schema, table, column) }
+            Unresolved { definition, subject, finding: missing_column(plan, schema, table, column) }
         }));
     }
     found
 }
 
-fn missing_column(schema: &SourceSchema, table: &Table, column: &MissingColumn) -> Finding {
-    let (problem, fix) = schema.unstreamed.get(&(table.id, column.name.clone())).copied().unwrap_or((
-        "does not exist",
-        "give the table that column, or deploy a sync config with the right name. To deploy ahead of the \
-         migration that adds it, use `bucketsync deploy --before-migration`",
-    ));
+fn missing_column(plan: &Plan, schema: &SourceSchema, table: &Table, column: &MissingColumn) -> Finding {
+    let near = table.columns.iter().find(|it| it.name.to_lowercase() == column.name.to_lowercase());
+    let (problem, fix) = match (schema.unstreamed.get(&(table.id, column.name.clone())), near) {
+        (Some(&(problem, fix)), _) => (problem, fix.into()),
+        (_, Some(near)) if near.name != column.name => ("does not exist", spell(&near.name)),
+        _ if plan.tenancy().is_some_and(|(name, _)| name == column.name)
+            && !is_named_at(plan, &column.place, &column.name) =>
+        {
+            (
+                "does not exist, and `tenants` needs that column in every sharded table",
+                "add the column, or keep the table in the directory".into(),
+            )
+        }
+        _ => ("does not exist", ADD_COLUMN.into()),
+    };
     Finding {
         severity: Severity::Error,
         place: Some(column.place.clone()),
         problem: format!("column {} of {} {problem}", column.name, table.name),
-        fix: fix.into(),
+        fix,
         is_missing_table: false,
     }
+}
+
+fn spell(name: &str) -> String {
+    format!("if you mean {}, write it so: a name with no quotes is read in lower case", sql_name(name))
+}
+
+/// The last part of a name, as the config has it there.
+fn written_at<'p>(plan: &'p Plan, place: &Place) -> &'p str {
+    plan.text().get(place.bytes.clone()).and_then(|it| it.rsplit('.').next()).unwrap_or_default()
+}
+
+fn is_named_at(plan: &Plan, place: &Place, name: &str) -> bool {
+    written_at(plan, place).trim_matches(['"', '\\']).eq_ignore_ascii_case(name)
 }
 
 fn unpublished(relation: &Excluded, pattern: &TablePattern, schema: &SourceSchema) -> Finding {

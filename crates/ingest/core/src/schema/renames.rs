@@ -137,7 +137,9 @@ pub(super) fn problems(
     for (former, now) in renamed.map(|(former, now)| (former, now)).chain(containers).unique() {
         if rules.readers([former].into_iter()).any(|it| it.is_active) {
             messages.push(format!(
-                "{former} is now {now}, and tablets get it under its former name. Fix: deploy a sync config that names {now}"
+                "{former} is now {now}, and tablets get it under its former name. Fix: deploy a sync config that names {now}. \
+                 Give it the alias `AS {}`, or its rows leave that table of the app",
+                sql_name(&former.name)
             ));
         }
     }

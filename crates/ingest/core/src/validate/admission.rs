@@ -158,7 +158,7 @@ pub fn admit(
     let Assessment { mut errors, missing, mut warnings } = assess(state, schemas, plan);
     match if_missing {
         IfMissing::Refuse => errors.extend(missing),
-        IfMissing::Wait => warnings.extend(missing),
+        IfMissing::Wait => warnings.extend(missing.into_iter().map(Finding::awaited)),
     }
     if !errors.is_empty() {
         return Err(Refusal::Invalid(errors.iter().join("\n")));
@@ -177,6 +177,7 @@ pub fn admit(
         .iter()
         .map(ToString::to_string)
         .chain(warnings.iter().map(ToString::to_string))
+        .unique()
         .collect())
 }
 
@@ -197,7 +198,7 @@ pub fn find_obstacle(state: &State, schemas: Option<&Schemas>, pending: &Plan) -
     let Assessment { mut errors, missing, .. } = assess(state, schemas, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.
     if !configs.is_starting() {
-        errors.extend(missing);
+        errors.extend(missing.into_iter().map(Finding::awaited));
     }
     errors.first().map(ToString::to_string)
 }

@@ -430,7 +430,9 @@ impl Lowerer<'_, '_, '_> {
             let there = format!(
                 "it may read this table only from a connection tagged `{tag}`, and here it is read from the one source"
             );
-            self.report.differs(span, &there, "remove the tag, unless the service has several connections");
+            self.report.differs(span, &there,
+                "remove the tag, unless you are about to add connections. It takes effect at the first deploy after that",
+            );
         }
         let name = if is_ignored { DEFAULT_TAG } else { tag }.to_owned();
         let tenants = self.context.config.tenants().filter(|_| name == DEFAULT_TAG);

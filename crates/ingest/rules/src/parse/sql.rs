@@ -107,6 +107,10 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
             (Keyword::FROM | Keyword::JOIN, Token::Word(word)) => Some(word.value.clone()),
             _ => None,
         }));
+    let filter = tokens.windows(3).find(|it| {
+        (&it[0].token, keyword(it.get(1)), &it[2].token) == (&Token::RParen, Keyword::FILTER, &Token::LParen)
+    });
+    let filter = filter.and_then(|it| map.span(it[1].span));
     let mut parser =
         Parser::new(&grammar).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
     let parsed = parser.parse_query().and_then(|query| {
@@ -116,6 +120,11 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
     match parsed {
         Ok(query) => Ok(Sql { query, text: text.trim().into(), hidden, read_names, map }),
         Err(_) if let Some(cause) = hidden => Err(cause),
+        Err(_) if let Some(span) = filter => Err(Problem::new(
+            span,
+            "a total takes no FILTER",
+            "put the condition in its value, as in `count(CASE WHEN … THEN 1 END)` or `sum(CASE WHEN … THEN amount END)`",
+        )),
         Err(ParserError::RecursionLimitExceeded) => {
             Err(syntax_error(Location::new(1, 1), "it is nested more than 64 levels deep"))
         }

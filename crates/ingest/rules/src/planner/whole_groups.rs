@@ -28,7 +28,10 @@ pub fn check(query: &Query, part: &Part, first: &mut Option<Picked>) -> Checked<
         if !is_single(&key.other.value) {
             let value = part.on_row(&key.row);
             let fix = match grouping.has_totals() {
-                true => format!("add {value} to GROUP BY and to the id"),
+                true => format!(
+                    "add {value} to GROUP BY and to the id, which gives each {value} totals of its own. One total cannot pick its rows \
+                     by a subquery; for that, keep the condition in a column of this table"
+                ),
                 false => format!(
                     "keep the first rows for each {value}, as in `QUALIFY row_number() OVER (PARTITION BY {value} ORDER BY …) <= 50`"
                 ),

@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use super::types::{BLOB, INTEGER, NULL, REAL, SourceTable, TEXT, Type, Typed, Typing};
+use crate::StarLimit;
 use crate::expr::Expr;
 use crate::leaves::Field;
 use crate::parse::query::Term;
@@ -24,11 +25,12 @@ pub enum ClientType {
 
 impl Plan {
     /// For each of a definition's queries on a table: the table that tablets get its rows in, and their columns but `id`.
-    /// The table is given under each of its names, nearest first.
+    /// The table is given under each of its names, nearest first, with the `limits` of its masks.
     pub fn synced_columns(
         &self,
         definition: usize,
         names: &[SourceTable],
+        limits: &[StarLimit],
     ) -> Vec<(String, Vec<(String, ClientType)>)> {
         let no_parameters = BTreeMap::new();
         let synced = self.definitions[definition].selections.iter().filter_map(|selection| {
@@ -46,6 +48,7 @@ impl Plan {
             let all = || {
                 table
                     .named_columns()
+                    .filter(|it| !limits.iter().any(|limit| limit.hides(&selection.table, members, &it.name)))
                     .map(|it| (&it.name, type_of(&Expr::Leaf(Field::Column(it.name.clone())))))
             };
             let mut columns = IndexMap::<_, Type>::new();

@@ -235,7 +235,7 @@ fn a_clients_schema_has_the_types_of_the_totals() {
         ("max", ClientType::Real),
     ];
     assert_eq!(
-        plan.synced_columns(0, &[table()]),
+        plan.synced_columns(0, &[table()], &[]),
         [("sums".to_owned(), columns.map(|(name, of)| (name.to_owned(), of)).into())]
     );
 }
