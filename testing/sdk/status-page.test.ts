@@ -150,6 +150,10 @@ test('on a phone, no table is cut off, however long the bucket names', async () 
     return nodes.scrollWidth - nodes.clientWidth;
   });
   expect(hiddenByLongName).toBe(0);
+  const hiddenInExplanation = await page
+    .locator('#explanation .scroll')
+    .evaluateAll((all) => all.map((it) => it.scrollWidth - it.clientWidth));
+  expect(Math.max(...hiddenInExplanation)).toBe(0);
   await page.setViewportSize({ width: 1024, height: 800 });
   const hidden = await page
     .locator('#nodes, #explanation .scroll')
@@ -225,6 +229,9 @@ test("the support desk finds a user's devices, and their text stays text, also o
       .evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
     expect(Math.max(...edges)).toBeLessThan(width);
   }
+
+  await page.clock.setFixedTime(Date.now() + 400 * 24 * 3600_000);
+  expect(await list()).toMatch(/\d s ago|min ago/);
 
   await page.getByLabel('Hours away').fill('0');
   expect(await page.innerText('#device-list')).toBe('');

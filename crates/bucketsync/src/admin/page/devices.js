@@ -28,7 +28,9 @@ const deviceRow = (device, now) => [
   device.client_id,
   state(device),
   device.is_connected ? 'now' : ago(device.last_contact_unix_ms, now),
-  device.last_checkpoint ? `${opId(device.last_checkpoint.id)}\n${ago(device.last_checkpoint.unix_ms, now)}` : '–',
+  device.last_checkpoint
+    ? `${opId(device.last_checkpoint.id)}\n${ago(device.last_checkpoint.unix_ms, now)}`
+    : '–',
   device.sdk,
   Object.entries(device.app_metadata)
     .map(([key, value]) => `${key}=${value}`)
@@ -54,7 +56,11 @@ async function list(request) {
     const { devices, next, silent_nodes, unix_ms } = /** @type {DeviceListing} */ (answer);
     const more = element('button', 'quiet', 'Next page');
     more.addEventListener('click', () => void list({ ...request, from: next }));
-    const rows = table(HEADINGS, devices.map((device) => deviceRow(device, unix_ms)), 'No device is listed.');
+    const rows = table(
+      HEADINGS,
+      devices.map((device) => deviceRow(device, unix_ms)),
+      'No device is listed.',
+    );
     const age = element('p', 'muted', `As of ${new Date(unix_ms).toLocaleString()}. Press List to renew it.`);
     const silences = silent_nodes.map((name) =>
       element('p', 'verdict', `${name} did not answer, so a device that is connected to it counts as away.`),
