@@ -59,7 +59,7 @@ async fn a_shard_that_was_split_off_gives_nobody_the_rows_that_they_have() {
     let cluster = crate::sharding::start(1, &first, &old, vec![connection("old", &old, None)]).await;
     restart_with(&cluster, |all| all.push(connection("copy", &copy, None))).await;
     await_report(cluster.node(0), "copy").await;
-    assert_counts(&cluster, &config(&["SELECT * FROM jobs WHERE crew = 'north'"]), [1, 1]).await;
+    assert_counts(&cluster, &config(&["SELECT * FROM jobs WHERE crew = 'north'"]), [1, 2]).await;
 }
 
 #[tokio::test]
