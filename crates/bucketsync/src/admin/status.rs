@@ -269,8 +269,11 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
             );
             let stops = source.sources.iter().map(|it| &it.reading).chain([&source.reading]);
             let stops = Vec::from_iter(stops.flat_map(|it| &it.stopped_because));
-            let messages = source.problems.iter().map(|problem| problem.message.clone());
-            problems.extend(messages.filter(|it| !stops.iter().any(|why| it.ends_with(*why))));
+            let is_stop = |it: &ingest::Problem| {
+                it.kind == ingest::ProblemKind::SourceIdentity
+                    && stops.iter().any(|why| it.message.ends_with(*why))
+            };
+            problems.extend(source.problems.iter().filter(|it| !is_stop(it)).map(|it| it.message.clone()));
             problems.extend(source.deploy.iter().filter_map(|deploy| {
                 Some(format!("sync config {} is not active yet: {}", deploy.version, deploy.error.as_ref()?))
             }));
