@@ -4,8 +4,10 @@ use std::path::Path;
 use std::process::Command;
 
 use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use serde_json::json;
 
 use crate::cold_starts::{rows_sent, start_again};
+use crate::messages::validate;
 use crate::sharding::{await_report, connection, restart_with};
 use crate::support::*;
 
@@ -155,4 +157,47 @@ async fn a_teardown_by_file_drops_only_the_slots_of_the_sources_that_it_names() 
         .await
         .unwrap();
     assert_eq!(slots(), ["1", "0"]);
+}
+
+const TENANTS: &str = r#"
+sources:
+  tenants:
+    column: crew
+    homes: SELECT id, shard FROM "directory.public".crews
+    of_user: SELECT crew FROM "directory.public".members WHERE user_id = auth.user_id()
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_is_split_off_from_a_database_that_stays_the_directory_and_a_shard() {
+    let (cluster, old) = start(1).await;
+    let (node, shell, mut device) = (cluster.node(0), Shell::new(&cluster, &old), Device::new(&cluster));
+    let [connections, adopt] = &blocks("several-sources.md", "Split off a shard")[..] else {
+        panic!("other steps")
+    };
+    old.sql("CREATE TABLE crews AS SELECT crew AS id, 'default' AS shard FROM members; ALTER TABLE crews ADD PRIMARY KEY (id)").unwrap();
+    let mut copy = old.base_backup().unwrap();
+    copy.restart().unwrap();
+    copy.sql("TRUNCATE jobs, members, notices, crews").unwrap();
+
+    assert_has(connections, "{ id: default, tag: [directory, default],");
+    restart_with(&cluster, |all| {
+        (all[0]["id"], all[0]["tag"]) = ("default".into(), json!(["directory", "default"]));
+        all.push(connection("s2", &copy, None));
+    })
+    .await;
+    await_report(node, "bucketsync adopt --yes --source s2").await;
+    assert_has(&validate(&cluster), "so it seems to be a copy");
+    assert_has(&shell.run(node, adopt), "Source `s2` is now");
+    await_title(&mut device, node, "confidential 2").await;
+
+    let without_tenant = format!("{SPLIT}  notices: {{query: SELECT * FROM notices}}{TENANTS}");
+    assert_has(&node.deploy(&without_tenant).await.unwrap_err().to_string(), "`tenants` needs that column");
+    node.deploy(&format!("{SPLIT}{TENANTS}")).await.unwrap();
+    copy.sql("INSERT INTO jobs SELECT n, 'north', 'confidential ' || n FROM generate_series(2, 400, 2) n")
+        .unwrap();
+    old.sql("UPDATE crews SET shard = 's2' WHERE id = 'north'; DELETE FROM jobs WHERE crew = 'north'")
+        .unwrap();
+    copy.sql("UPDATE jobs SET title = 'moved' WHERE id = 2").unwrap();
+    await_title(&mut device, node, "moved").await;
+    node.admin(&["verify"]).await.unwrap();
 }
