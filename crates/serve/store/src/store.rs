@@ -298,6 +298,7 @@ impl Store {
     /// Replaces every run with one that holds nothing which the erasure covers, unless a proof fails. Its era must have
     /// been published here.
     pub fn erase(&self, erasure: &Erasure) -> Result<Report> {
+        self.tree.widen_ended_holds();
         self.purge(false, Some(erasure))
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Holds, OpId, WriteFloor};
+use bucketsync_model::{Catalog, Holds, OpId, WriteFloor, bucket_prefix};
 use serde::{Deserialize, Serialize};
 
 /// Each flush writes them all.
@@ -74,6 +74,18 @@ impl Stretches {
             if let (Some(catalog), Some(before)) = (self.0.remove(oldest).replaced, oldest.checked_sub(1)) {
                 self.0[before].replaced.get_or_insert(catalog);
             }
+        }
+    }
+
+    /// For an erasure: a hold that has ended names no bucket's parameters any more, and covers its whole definition instead.
+    pub fn widen_ended_holds(&mut self) {
+        let Some((current, earlier)) = self.0.split_last_mut() else { return };
+        for Stretch { unreadable, .. } in earlier {
+            let widen = |item: &String| match current.unreadable.0.contains(item) {
+                true => item.clone(),
+                false => bucket_prefix(item).to_owned(),
+            };
+            unreadable.0 = unreadable.0.iter().map(widen).collect();
         }
     }
 

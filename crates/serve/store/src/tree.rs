@@ -153,6 +153,11 @@ impl Tree {
         state.is_unsaved || state.timeline.applied > state.layers.version.timeline.applied
     }
 
+    /// The next flush saves that.
+    pub fn widen_ended_holds(&self) {
+        self.state.write().timeline.stretches.widen_ended_holds();
+    }
+
     /// Whether the next commit deletes files.
     pub fn has_retired(&self) -> bool {
         !self.state.read().retired.is_empty()

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, OpId, Replaced, Row};
-use bucketsync_store::{Options, Store};
+use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, Holds, OpId, Replaced, Row};
+use bucketsync_store::{Erasure, Options, Store};
 use tempfile::TempDir;
 
 const BUCKET: &str = "people#1[]";
@@ -120,5 +120,22 @@ fn text_that_was_only_sampled_does_not_reach_the_dictionary_later() {
     node.write([(0, None)]);
     node.store.compact(false).unwrap();
     node.write_others(2000);
+    node.assert_secret_is_gone_and_rows_are_whole();
+}
+
+#[test]
+fn an_erasure_takes_the_parameters_of_a_bucket_that_was_once_held() {
+    let mut node = Node::new();
+    node.write_others(1);
+    for held in [vec![format!(r#"totals#1[0]["{SECRET}"]"#)], Vec::new()] {
+        let mut batch = BatchBuilder::new(node.last_id);
+        batch.event(Event::Hold(Holds(held.into_iter().collect())));
+        let entry;
+        (entry, node.last_id) = batch.finish(true, node.time_ms).unwrap();
+        node.store.apply(node.store.applied() + 1, &entry).unwrap();
+    }
+    node.store.flush().unwrap();
+    assert_eq!(node.files_with_secret(), ["root"]);
+    node.store.erase(&Erasure::new(Era::FIRST, None)).unwrap();
     node.assert_secret_is_gone_and_rows_are_whole();
 }
