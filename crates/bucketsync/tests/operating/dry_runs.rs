@@ -85,3 +85,36 @@ async fn true_for_one_changes_rows_and_grants_on_mongodb() {
         assert_eq!(assert_counts(&cluster, &config(&[&new]), counts).await["gives_access"], true, "{new}");
     }
 }
+
+#[tokio::test]
+async fn rows_that_go_from_their_keys_to_a_later_id_are_lost_and_gained() {
+    let postgres = postgres();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&["SELECT * FROM members"]))
+        .voters(1)
+        .start()
+        .await
+        .unwrap();
+    postgres
+        .sql("ALTER TABLE members ADD id text; UPDATE members SET id = 'first' WHERE user_id = 'ada'")
+        .unwrap();
+    await_report(cluster.node(0), "has gained a column id").await;
+    assert_counts(&cluster, &config(&["SELECT * FROM members WHERE crew IS NOT NULL"]), [0, 0]).await;
+    assert_counts(&cluster, &config(&["SELECT *, id FROM members"]), [1, 2]).await;
+}
+
+#[tokio::test]
+async fn calling_off_a_pending_mask_gives_the_column_that_it_kept_back() {
+    let postgres = postgres();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&["SELECT * FROM notices"]))
+        .voters(1)
+        .start()
+        .await
+        .unwrap();
+    let (node, file) = (cluster.node(0), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, config(&["SELECT *, later, NULL AS ssn FROM notices"])).unwrap();
+    node.admin(&["deploy", "--before-migration", file.path().to_str().unwrap()]).await.unwrap();
+    await_report(node, "is not active yet").await;
+    postgres.sql("ALTER TABLE notices ADD ssn text DEFAULT 'secret'").unwrap();
+    let preview = json(node, &["rollback", "--dry-run"]).await;
+    assert_eq!(json!([preview["gives_access"], preview["gains"]["columns"]]), json!([true, ["notices.ssn"]]));
+}

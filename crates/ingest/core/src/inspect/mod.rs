@@ -42,6 +42,7 @@ use crate::rows::rules::{ReaderIndex, views, wanted_by};
 use crate::schema::SourceSchema;
 use crate::source::{Named, SourceClient, SourceConnection};
 use crate::state::{Listed, State};
+use crate::table::Evolution;
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 
 /// After this, `explain` answers without the source.
@@ -169,18 +170,25 @@ struct Queries {
 
 impl Queries {
     fn new(plan: &Plan, readers: &ReaderIndex, table: &Table, is_wanted: impl Fn(usize) -> bool) -> Self {
-        Self::following(plan, readers, table, &[], is_wanted)
+        Self::following(plan, readers, table, &Evolution::default(), is_wanted)
     }
 
+    /// With the renamed columns and the ids that tablets know the table by.
     fn following(
         plan: &Plan,
         readers: &ReaderIndex,
         table: &Table,
-        renamed: &[bucketsync_rules::Renamed],
+        evolution: &Evolution,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Self {
         let wanted = readers.of(table.names()).into_iter().filter(|&it| is_wanted(it));
-        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), renamed, &[], wanted));
+        let mut views = views(table, |_| Star::Always);
+        for (view, name) in views.iter_mut().zip(table.names()) {
+            // A rule outlasts its table's name.
+            let rule = evolution.id_rule(name).or_else(|| evolution.id_rule(&table.name));
+            view.id_columns = rule.map_or(Vec::new(), |it| it.indexes_in(table));
+        }
+        let bound = Some(plan.bind_views(&views, &evolution.renamed(table), &[], wanted));
         Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: plan.value_options() }
     }
 

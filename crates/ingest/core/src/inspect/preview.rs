@@ -140,7 +140,6 @@ impl Inspector {
 
         let (mut sources, mut former) = (Vec::new(), Former::default());
         for (id, connection) in state.sources.ids().zip(&connections) {
-            let renamed = state.sources[id].tables.values().filter(|it| !it.evolution.renames.is_empty());
             let renames = renames(&state, id);
             let known = schemas.each[id].tables().filter_map(|it| under_former_names(it, &renames));
             former.extend(known.map(|it| ((id.nth(), it.id), it)));
@@ -149,7 +148,7 @@ impl Inspector {
                 schema: schemas.each[id].clone(),
                 snapshot: connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?,
                 now: self.now(&state, id).await?,
-                evolutions: renamed
+                evolutions: (state.sources[id].tables.values())
                     .filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution)))
                     .collect(),
             });
@@ -214,8 +213,25 @@ impl Inspector {
             };
             ClientSchema::merged(state.sources.ids().map(of).collect())
         };
-        let new_columns = schema(Side::New).columns_added_to(&schema(Side::Old));
+        let mut served = schema(Side::Old);
+        leave_out_kept_back(&mut served, &comparison);
+        let new_columns = schema(Side::New).columns_added_to(&served);
         Ok(tally.finish(&request, limited.refused, new_columns, [warnings, limited.warnings].concat()))
+    }
+}
+
+/// Takes out the new columns that a pending config keeps from the active one's `*`. Another deploy or a rollback releases those.
+fn leave_out_kept_back(served: &mut ClientSchema, comparison: &Comparison) {
+    let active = comparison.plans.iter().filter(|it| it.side == Side::Old);
+    for (active, (id, table)) in active.cartesian_product(comparison.tables().collect_vec()) {
+        let Some(evolution) = comparison.sources[id].evolutions.get(&table.id) else { continue };
+        let is_kept_back = |name: &str| {
+            table.number_of(name).is_some()
+                && evolution.outgoing_stars.iter().any(|it| evolution.keeps_back(it.0, name))
+        };
+        for into in ClientSchema::of(active.part(id), [comparison.as_known((id, table))]).tables.keys() {
+            served.tables.get_mut(into).into_iter().for_each(|it| it.retain(|(name, _)| !is_kept_back(name)));
+        }
     }
 }
 

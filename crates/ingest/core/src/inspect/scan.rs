@@ -43,7 +43,7 @@ pub(super) struct Scanned<'a> {
     pub schema: Arc<SourceSchema>,
     pub snapshot: Box<dyn Snapshot>,
     pub now: i64,
-    /// By table, for the renamed columns that the active config follows.
+    /// By table, for the renamed columns that the active config follows, and the ids that `*` makes.
     pub evolutions: HashMap<ObjectId, &'a Evolution>,
 }
 
@@ -143,11 +143,12 @@ impl<'a> Comparison<'a> {
         end_row: impl Fn(&mut T, &Tuple),
     ) -> Result<(), Refusal> {
         let (source, mut sides) = (&self.sources[id], Vec::new());
-        let renamed = source.evolutions.get(&table.id).map_or_else(Vec::new, |it| it.renamed(table));
+        let unchanged = Evolution::default();
+        let evolution = source.evolutions.get(&table.id).copied().unwrap_or(&unchanged);
         for compared in &self.plans {
             let plan = compared.part(id);
             let queries =
-                Queries::following(plan, compared.readers(id), self.as_known((id, table)), &renamed, |it| {
+                Queries::following(plan, compared.readers(id), self.as_known((id, table)), evolution, |it| {
                     is_wanted(plan.definitions()[it].fingerprint)
                 });
             let tenant = queries.bound.iter().find_map(|it| it.tenant_column());
