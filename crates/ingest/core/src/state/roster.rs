@@ -155,7 +155,11 @@ impl State {
         let is_unread = id != SourceId::FIRST
             && newest.layout.position(&source.name).is_none()
             && (source.awaits_deploy || newest.layout.is_single() && !is_shard_of_first());
-        let why = if source.awaits_deploy { "does not fit it" } else { "ignores tags" };
+        let why = match (source.awaits_deploy, newest.layout.is_single()) {
+            (true, true) => "does not fit it as it was deployed, for one source and with its tags ignored",
+            (true, false) => "does not fit it",
+            (false, _) => "ignores tags",
+        };
         is_unread.then(|| {
             format!(
                 "its rows are not synced, because sync config {} was deployed without it and {why}. Check the config with \
