@@ -644,6 +644,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A shard's table got other ids, or more columns beside a mask, than the query had elsewhere](bugs/several-sources/bug-shards-shared-neither-ids-nor-lost-names.md) | Fixed | 0.5.1 |
 | [After a restore to before a shard's removal and a deploy, `deploy` and `sources remove` each waited for the other](bugs/several-sources/bug-deploy-and-removal-waited-for-each-other.md) | Fixed | 0.5.1 |
 | [A grant whose times had changed still waited for a dead shard after it was revoked](bugs/several-sources/bug-a-retimed-grant-waited-after-its-revocation.md) | Open | |
+| [`teardown --config` could drop the slots of shards that were still in use](bugs/several-sources/bug-teardown-by-file-dropped-live-shards-slots.md) | Fixed | 0.5.1 |
 
 ### Schema changes: bugs
 
@@ -781,6 +782,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A rollback, or the deploy of a table's new name, forgets how ids are made, and empties tablets](bugs/deploys/bug-rollback-and-rename-forget-how-ids-are-made.md) | Open | |
 | [A pending mask did not cover a table that the outgoing `*` met for the first time](bugs/deploys/bug-pending-mask-missed-a-new-table.md) | Fixed | 0.5.1 |
 | [Two queries gave the rows of two tables one id](bugs/deploys/bug-two-queries-gave-two-rows-one-id.md) | Fixed | 0.5.1 |
+| [The dry run counted no loss for a deploy that empties a renamed table](bugs/deploys/bug-the-dry-run-counted-a-renamed-table-as-empty.md) | Fixed | 0.5.1 |
+| [The dry run counted a new shard's copies of rows as gains](bugs/deploys/bug-the-dry-run-counted-a-shards-copies-as-gains.md) | Fixed | 0.5.1 |
+| [The dry run missed new ids, and the release of a column that a pending mask kept back](bugs/deploys/bug-the-dry-run-gave-star-every-column.md) | Fixed | 0.5.1 |
 
 ### Holds and timed grants: bugs
 
@@ -1111,6 +1115,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`erase` missed some read replicas](bugs/erasure/bug-erase-missed-replicas.md) | Fixed | 0.4.1, 0.5.0 |
 | [Restored voters forgot a read replica](bugs/erasure/bug-restored-voters-forgot-a-replica.md) | Fixed | 0.5.0 |
 | [`erase` says Done beside a replica that holds the row, once the voters' disks were lost and the record is then replaced](bugs/erasure/bug-erase-forgets-a-replica-after-a-move.md) | Open | |
+| [`erase` asked for replicas that had signed off, and an uninstall failed on the sign-off](bugs/erasure/bug-erase-asked-for-replicas-that-had-signed-off.md) | Fixed | 0.5.1 |
+| [`erase` left a deleted user's key in the store and the archive, if her bucket had been held](bugs/erasure/bug-erase-kept-a-held-buckets-key.md) | Fixed | 0.5.1 |
 
 ### Commands and operations: bugs
 
@@ -1130,6 +1136,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Small faults of the status page and the browser example](bugs/operating/bug-small-faults-of-the-page-and-the-example.md) | Fixed | 0.4.1 |
 | [Commands gave no answer while a deploy was awaited](bugs/operating/bug-commands-gave-no-answer-while-a-deploy-was-awaited.md) | Fixed | 0.5.0 |
 | [`explain` overlooked empty checkpoints and silent nodes](bugs/operating/bug-explain-overlooked-empty-checkpoints-and-silent-nodes.md) | Fixed | 0.5.0 |
+| [`explain` answered from the connections that it still had](bugs/operating/bug-explain-answered-from-the-connections-that-it-still-had.md) | Fixed | 0.5.1 |
+| [On MySQL, `verify` failed on a large joined table](bugs/operating/bug-mysql-verify-failed-after-a-dropped-read.md) | Fixed | 0.5.1 |
+| [`verify` passed totals that were in the wrong buckets](bugs/operating/bug-verify-passed-wrong-totals-and-joins.md) | Fixed | 0.5.1 |
 
 ### Tests: bugs
 
@@ -1163,3 +1172,4 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Promises of bucketsync 0.5.0](bugs/reviews/promises-of-0-5-0.md) | See the entry | |
 | [What came of the testers' leads on several sources and bulk jobs](bugs/reviews/leads-on-sources-and-bulk-jobs.md) | See the entry | |
 | [The leads on queries that the testers of 0.5.0 left](bugs/reviews/leads-on-queries-of-0-5-0.md) | See the entry | |
+| [Where 0.5.0's messages, pages and manual misled a new team](bugs/reviews/where-0-5-0-misled-a-new-team.md) | See the entry | |
