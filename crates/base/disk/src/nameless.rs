@@ -13,6 +13,9 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 
+use crate::Class;
+use crate::file::BULK_SYNC_BYTES;
+
 /// What an [`ExtentWriter`] writes at once.
 const EXTENT_BYTES: usize = 64 << 10;
 
@@ -40,11 +43,6 @@ pub struct Extent {
 impl Extent {
     pub fn size(&self) -> usize {
         self.len as usize
-    }
-
-    /// The file's size just after it.
-    pub fn end(&self) -> u64 {
-        self.offset + u64::from(self.len)
     }
 
     pub fn to_bits(self) -> u128 {
@@ -88,6 +86,8 @@ impl NamelessFiles {
 
 impl NamelessFile {
     /// Writes these slices back to back. Threads may append at once.
+    ///
+    /// Background work syncs as it goes. The kernel would write its file in bursts, and the log's syncs would wait behind each.
     pub fn append(&self, parts: &[&[u8]]) -> io::Result<Extent> {
         let len =
             u32::try_from(parts.iter().map(|part| part.len()).sum::<usize>()).map_err(io::Error::other)?;
@@ -98,6 +98,9 @@ impl NamelessFile {
             state.file()?.write_all_at(part, at)?;
             crc.update(part);
             at += part.len() as u64;
+        }
+        if Class::current().is_background() && offset / BULK_SYNC_BYTES < at / BULK_SYNC_BYTES {
+            state.file()?.sync_data()?;
         }
         Ok(Extent { offset, len, crc: crc.finalize() })
     }
@@ -131,11 +134,6 @@ impl NamelessFile {
 
     pub fn size(&self) -> u64 {
         self.size.load(Relaxed)
-    }
-
-    /// It need not be durable. This only keeps the kernel from writing it in one burst.
-    pub fn sync(&self) -> io::Result<()> {
-        self.state.read().file()?.sync_data()
     }
 
     pub fn writer(&self) -> ExtentWriter<'_> {

@@ -23,8 +23,6 @@ use crate::stop::{Result, Stop};
 const PART_BYTES: u64 = 8 << 20;
 /// A part's rows are written, and later compared, in pieces of about this size.
 const PIECE_BYTES: RangeInclusive<u64> = 64 << 10..=256 << 10;
-/// A spool need not be durable. But the kernel would write it in bursts, and the log's syncs would wait behind each.
-const SYNC_BYTES: u64 = 2 << 20;
 
 pub struct Plan {
     /// In order.
@@ -100,9 +98,6 @@ impl Spool {
         let packed = zstd::bulk::compress(&plain, 1)?;
         self.gate.pass(packed.len() as u64);
         let extent = self.file.append(&[&packed])?;
-        if extent.end() % SYNC_BYTES < packed.len() as u64 {
-            self.file.sync()?;
-        }
         part.lock().pieces.push(Piece { extent, plain_len: plain.len() });
         Ok(())
     }

@@ -294,7 +294,7 @@ impl Task {
                 class.run(|| gate.pass((2 * tuples.len() * size_of::<Key>()) as u64));
                 let keys =
                     tuples.iter().map(|it| layout.fields(it).map(|it| migration::by_hash(layout.key(&it))));
-                keys.process_results(|keys| seen.extend(keys))?.map_err(Stop::scratch)?;
+                class.run(|| keys.process_results(|keys| seen.extend(keys)))?.map_err(Stop::scratch)?;
                 Ok(seen)
             };
             seen = blocking(&*self.host, add).await?;
@@ -398,7 +398,8 @@ impl Task {
             if let Some(mut full) = seen.take_if(|seen| !seen.has_room_for(keys.len())) {
                 // The table may have far more rows than records.
                 self.report_scratch(reading, true).await?;
-                let extend = move || full.extend(keys.into_iter()).map(|()| full).map_err(Stop::scratch);
+                let extend =
+                    move || class.run(|| full.extend(keys.into_iter())).map(|()| full).map_err(Stop::scratch);
                 *seen = Some(blocking(&*self.host, extend).await?);
             } else if let Some(seen) = seen {
                 seen.extend(keys.into_iter()).map_err(Stop::scratch)?;

@@ -21,6 +21,8 @@ use bucketsync_row_index::{Buffer, Changes, ScratchSpace, Value};
 const LEAST_GENERATION_BYTES: usize = 128 << 10;
 /// After this much it goes anyway, and older reads are done again.
 const GENERATION_BYTES: usize = 4 << 20;
+/// Old reads are expected for this many entries after the last sign of them, which is some seconds of a busy stream.
+const OLD_READS_ENTRIES: u64 = 256;
 /// A larger value is not copied for the open entry. Its write has [`IN_GENERATION`] for a place.
 const MOST_COPIED_BYTES: usize = 1 << 10;
 const IN_GENERATION: Range<usize> = usize::MAX..usize::MAX;
@@ -88,6 +90,7 @@ pub struct Overlay {
     uncopied_bytes: usize,
     /// The last entry that every read which the open entry has used is known to include.
     oldest_read: AtomicU64,
+    expects_old_reads_until: EntryNumber,
     /// What [`Overlay::read_ahead`] found, and an entry that had been applied by then.
     ahead: (HashMap<Key, Value>, EntryNumber),
 }
@@ -103,6 +106,7 @@ impl Overlay {
             open,
             open_values,
             uncopied_bytes: 0,
+            expects_old_reads_until: 0,
             ahead: Default::default(),
             oldest_read: EntryNumber::MAX.into(),
         }
@@ -135,9 +139,9 @@ impl Overlay {
             && !(self.ahead.1 >= self.evicted_through && self.ahead.0.contains_key(&record_read.key))
     }
 
-    /// Keeps recent writes for as long as it can, past the open entry. Work behind the stream has reads that wait for many entries.
+    /// Keeps recent writes for as long as it can, for a while. Work behind the stream has reads that wait for many entries.
     pub fn expect_old_reads(&mut self) {
-        *self.oldest_read.get_mut() = 0;
+        self.expects_old_reads_until = self.newer.last_entry + OLD_READS_ENTRIES;
     }
 
     /// Reads together the first few megabytes of what [`Overlay::get`] is about to be asked for, in place of any earlier such.
@@ -220,8 +224,9 @@ impl Overlay {
         self.newer.last_entry += 1;
 
         let oldest_read = std::mem::replace(self.oldest_read.get_mut(), EntryNumber::MAX);
-        let limit =
-            if self.older.last_entry <= oldest_read { LEAST_GENERATION_BYTES } else { GENERATION_BYTES };
+        let are_reads_recent =
+            self.older.last_entry <= oldest_read && self.newer.last_entry > self.expects_old_reads_until;
+        let limit = if are_reads_recent { LEAST_GENERATION_BYTES } else { GENERATION_BYTES };
         if self.newer.values.bytes() >= limit && self.older.last_entry <= applied {
             self.evicted_through = self.older.last_entry;
             let values = self.newer.values.successor(std::mem::take(&mut self.older.values));
@@ -324,6 +329,21 @@ mod tests {
             [evicted_after(1, 0), evicted_after(2, 0), evicted_after(3, 0), evicted_after(4, 2)],
             [0, 0, 0, 1]
         );
+    }
+
+    #[test]
+    fn a_copys_read_stays_good_while_the_stream_writes_entry_after_entry() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut overlay = Overlay::new(RowIndex::open(directory.path()).unwrap());
+        let key = |id: u64| Key::record(TableId(1), 0, &[Some(&id.to_string())]);
+        let of_copy = RecordRead::found(key(0), Value::default(), 0);
+        overlay.expect_old_reads();
+        let outdated_at = (1..1000).find(|&entry| {
+            overlay.put(key(entry), &vec![0; LEAST_GENERATION_BYTES]);
+            overlay.close_entry(entry - 1);
+            overlay.is_outdated(&of_copy)
+        });
+        assert_eq!(outdated_at, Some(2 * (GENERATION_BYTES / LEAST_GENERATION_BYTES) as u64));
     }
 
     #[test]

@@ -295,6 +295,7 @@ impl Copies {
         let count = rows.len();
         let keys = rows.iter().map(|(key, _)| *key).collect_vec();
         let mut touched = self.reconciliation(id).touched.contains_each(&keys)?.into_iter();
+        writer.renew(rows.iter().filter_map(|(_, row)| Some(&row.as_ref().ok()?.record_read)))?;
         writer.warm(keys.into_iter());
         let rows = paced(writer, rows, |writer, (key, prepared)| {
             let is_touched = touched.next().expect("each row has been looked up");

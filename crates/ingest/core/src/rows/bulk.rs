@@ -27,6 +27,8 @@ const STRAYS_DIVISOR: usize = 8;
 pub struct Bulk {
     tables: Vec<ObjectId>,
     slow: Vec<ObjectId>,
+    /// How many of their keys the gauge has let pass, which are yet to be read.
+    passed: usize,
     gauge: Arc<Gauge>,
 }
 
@@ -43,7 +45,7 @@ impl Bulk {
         }
         tables.sort_unstable();
         tables.dedup();
-        (!tables.is_empty()).then(|| Self { tables, slow: Vec::new(), gauge: gauge.clone() })
+        (!tables.is_empty()).then(|| Self { tables, slow: Vec::new(), passed: 0, gauge: gauge.clone() })
     }
 
     pub fn tables(&self) -> &[ObjectId] {
@@ -72,9 +74,19 @@ impl Bulk {
         });
         let changes = needy.filter_map(|row| layout.change(row.old, row.new).ok());
         let keys = changes.filter_map(|it| it.removed.or(it.written)).collect_vec();
-        if self.gauge.is_slow(index, keys, layout.defers.load(Relaxed)) {
-            self.slow.push(table);
+        let count = keys.len();
+        match self.gauge.is_slow(index, keys, layout.defers.load(Relaxed)) {
+            true => self.slow.push(table),
+            false => self.passed += count,
         }
+    }
+
+    /// Reads the records that were found quick, and charges the gauge for what that really took.
+    pub fn read(bulk: Option<&mut Self>, read: impl FnOnce()) {
+        let Some(bulk) = bulk.filter(|it| it.passed > 0) else { return read() };
+        let began = Instant::now();
+        read();
+        bulk.gauge.charge(std::mem::take(&mut bulk.passed), began);
     }
 }
 
@@ -83,11 +95,28 @@ pub struct Gauge {
     options: DeferralOptions,
     /// When the slow lookups that it has let pass will have been paid for.
     paid_at: Mutex<Instant>,
+    /// The same by the time that they took, since a sample can be out by half.
+    spent: Mutex<Spent>,
+}
+
+struct Spent {
+    paid_at: Instant,
+    /// Workers that wait side by side delay the stream only once.
+    charged_until: Instant,
 }
 
 impl Gauge {
     pub fn new(options: DeferralOptions) -> Self {
-        Self { options, paid_at: Instant::now().into() }
+        let now = Instant::now();
+        Self { options, paid_at: now.into(), spent: Spent { paid_at: now, charged_until: now }.into() }
+    }
+
+    fn charge(&self, keys: usize, began: Instant) {
+        let (mut spent, now) = (self.spent.lock(), Instant::now());
+        if now - began > self.options.slow_lookup * keys as u32 {
+            let began = began.max(std::mem::replace(&mut spent.charged_until, now));
+            spent.paid_at = spent.paid_at.max(began) + 2 * (now - began);
+        }
     }
 
     /// While their table `is_deferred`, no time is spent on a sample.
@@ -98,7 +127,9 @@ impl Gauge {
         let Ok(keys) = index.scattered(keys, gap_bytes) else { return true };
         if keys.len() * STRAYS_DIVISOR <= count && count > 0 {
             return false;
-        } else if is_deferred {
+        } else if is_deferred
+            || count > 0 && self.spent.lock().paid_at > Instant::now() + self.options.patience
+        {
             return true;
         }
         let mut each = Duration::MAX;
@@ -132,15 +163,44 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn changes_in_key_order_are_not_slow_even_with_a_stray_and_while_their_table_is_deferred() {
+    fn key(id: u32) -> Key {
+        Key::record(TableId(1), 0, &[Some(&id.to_string())])
+    }
+
+    fn filled_index() -> (Arc<RowIndex>, tempfile::TempDir) {
         let (directory, mut changes) = (tempfile::tempdir().unwrap(), Changes::default());
         let index = RowIndex::open(directory.path()).unwrap();
-        let key = |id: u32| Key::record(TableId(1), 0, &[Some(&id.to_string())]);
         (0..100_000).for_each(|id| changes.put(key(id), &[1; 60]));
         index.apply(1, &changes.finish()).unwrap();
         index.flush().unwrap();
+        (index, directory)
+    }
 
+    /// The clock stands still, so each sample takes no time.
+    #[tokio::test(start_paused = true)]
+    async fn lookups_that_keep_taking_long_are_slow_whatever_their_samples_say() {
+        let (index, _directory) = filled_index();
+        let chunks_passed = async |milliseconds_each, pause, workers| {
+            let gauge = Gauge::new(crate::Options::default().deferral);
+            for passed in 0..20 {
+                if gauge.is_slow(&index, (0..1000).map(|id| key(id * 99)).collect(), false) {
+                    return passed;
+                }
+                let began = Instant::now();
+                tokio::time::advance(Duration::from_millis(milliseconds_each)).await;
+                (0..workers).for_each(|_| gauge.charge(1000, began));
+                tokio::time::advance(Duration::from_millis(pause)).await;
+            }
+            20
+        };
+        assert_eq!(chunks_passed(110, 0, 1).await, 3);
+        assert_eq!(chunks_passed(110, 110, 8).await, 20, "half of the time is allowed");
+        assert_eq!(chunks_passed(40, 0, 1).await, 20, "a local disk is not slow");
+    }
+
+    #[test]
+    fn changes_in_key_order_are_not_slow_even_with_a_stray_and_while_their_table_is_deferred() {
+        let (index, _directory) = filled_index();
         let gauge = Gauge::new(crate::Options::default().deferral);
         let is_slow = |step: u32| {
             gauge.is_slow(

@@ -173,9 +173,10 @@ impl Preparer {
             prepared.push((message, change));
         }
         let changes = prepared.iter_mut().filter_map(|(_, change)| change.as_mut());
-        self.look_up(changes.flat_map(|it| {
+        let record_reads = changes.flat_map(|it| {
             it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.record_read))
-        }));
+        });
+        Bulk::read(bulk.as_mut(), || self.look_up(record_reads));
         let changes = Changes { messages: prepared, outputs, layouts, bulk, is_followed: false };
         self.read_unsorted(&changes);
         changes

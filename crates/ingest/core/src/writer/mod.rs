@@ -356,6 +356,7 @@ impl Writer {
     pub fn renew<'a>(&mut self, record_reads: impl Iterator<Item = &'a RecordRead>) -> Result {
         let mut record_reads = record_reads.peekable();
         if record_reads.peek().is_some_and(|first| self.overlay.is_outdated(first)) {
+            self.expect_old_reads();
             self.read_ahead(&Vec::from_iter(record_reads.map(|it| it.key)))?;
         }
         Ok(())

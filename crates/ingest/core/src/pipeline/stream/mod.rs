@@ -358,10 +358,10 @@ impl StreamReader {
         &self,
         table: ObjectId,
         layout: &Layout,
-        bulk: Option<&mut Bulk>,
+        mut bulk: Option<&mut Bulk>,
         events: impl Iterator<Item = &'a Event> + Clone,
     ) {
-        if let Some(bulk) = bulk.filter(|_| layout.may_defer.load(Relaxed)) {
+        if let Some(bulk) = bulk.as_mut().filter(|_| layout.may_defer.load(Relaxed)) {
             bulk.measure(&self.index, (table, layout), events.clone());
             if bulk.is_slow(table) {
                 return;
@@ -369,9 +369,8 @@ impl StreamReader {
         }
         let rows = events.filter_map(RowMessage::of).filter(|row| row.table == table);
         let changes = rows.filter_map(|row| layout.change(row.old, row.new).ok());
-        _ = self
-            .index
-            .get_first(&Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written))));
+        let keys = Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written)));
+        Bulk::read(bulk, || _ = self.index.get_first(&keys));
     }
 
     /// The session goes on, and so do its copies.
