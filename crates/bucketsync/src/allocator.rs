@@ -1,5 +1,7 @@
 //! The allocator, and its settings. `journal/decisions/load/a-tablets-memory.md` compares it with others.
 
+use std::ffi::CStr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A stream of wide rows can leave 20 MB of freed blocks in this time.
@@ -7,6 +9,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// So a process with this much room can skip one, and a wake with it.
 const BYTES_PER_INTERVAL: u64 = 32 << 20;
 const MOST_INTERVALS: u64 = 20;
+/// A first copy leaves about this much in small blocks that have been freed, whatever the budget.
+const SLACK_BYTES: u64 = 56 << 20;
 /// jemalloc's default.
 const USUAL_DECAY_MS: isize = 10_000;
 
@@ -23,27 +27,54 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static SETTINGS: &[u8; 95] =
     b"narenas:2,background_thread:true,max_background_threads:1,thp:never,oversize_threshold:1048576\0";
 
-/// While the process holds over half of its budget, has large blocks returned to the kernel as soon as they are freed.
-/// Otherwise they are kept for a while, which spares the next one its page faults.
+/// Has freed blocks returned to the kernel at once while memory is short. Otherwise they are kept for a while, which spares the next ones
+/// their page faults. For large blocks that is from half of the budget, and for the others only near its end.
 pub async fn keep_within(budget: u64) {
-    let mut decay_ms = USUAL_DECAY_MS;
+    let mut watches = watches(budget);
     while let Some(resident) = bucketsync_server::resident_bytes() {
-        // Returning them lowers the figure, which must not by itself undo the choice.
-        let limit = if decay_ms == 0 { budget / 3 } else { budget / 2 };
-        let wanted = if resident as u64 > limit { 0 } else { USUAL_DECAY_MS };
-        if wanted != decay_ms && set_decay_of_large_blocks(wanted) {
-            decay_ms = wanted;
-        }
-        let intervals = (limit.saturating_sub(resident as u64) / BYTES_PER_INTERVAL).clamp(1, MOST_INTERVALS);
+        let room = watches.each_mut().map(|it| it.adjust(resident as u64)).into_iter().min().unwrap_or(0);
+        let intervals = (room / BYTES_PER_INTERVAL).clamp(1, MOST_INTERVALS);
         tokio::time::sleep(WATCH_INTERVAL * intervals as u32).await;
     }
 }
 
-/// It fails until there has been such a block.
+fn watches(budget: u64) -> [Watch; 2] {
+    let below = |slack: u64| budget.saturating_sub(slack).max(budget / 2);
+    let small = &[c"arena.0.dirty_decay_ms", c"arena.1.dirty_decay_ms"];
+    [
+        Watch::new(&[c"arena.2.dirty_decay_ms"], budget / 3..budget / 2),
+        Watch::new(small, below(2 * SLACK_BYTES)..below(SLACK_BYTES)),
+    ]
+}
+
+/// Some arenas, which return blocks at once from the end of `limits`. That lowers the process's size, so they stop only below its start.
+struct Watch {
+    controls: &'static [&'static CStr],
+    limits: Range<u64>,
+    is_short: bool,
+}
+
+impl Watch {
+    fn new(controls: &'static [&'static CStr], limits: Range<u64>) -> Self {
+        Self { controls, limits, is_short: false }
+    }
+
+    /// Returns how far the process is below the limit.
+    fn adjust(&mut self, resident: u64) -> u64 {
+        let limit = if self.is_short { self.limits.start } else { self.limits.end };
+        let (is_short, decay_ms) = if resident > limit { (true, 0) } else { (false, USUAL_DECAY_MS) };
+        if is_short != self.is_short && self.controls.iter().all(|control| set_decay(control, decay_ms)) {
+            self.is_short = is_short;
+        }
+        limit.saturating_sub(resident)
+    }
+}
+
+/// It fails until the arena has been used.
 #[allow(unsafe_code, reason = "jemalloc's controls have no types")]
-fn set_decay_of_large_blocks(milliseconds: isize) -> bool {
-    // SAFETY: this control takes an `ssize_t`.
-    unsafe { tikv_jemalloc_ctl::raw::write(b"arena.2.dirty_decay_ms\0", milliseconds) }.is_ok()
+fn set_decay(control: &CStr, milliseconds: isize) -> bool {
+    // SAFETY: these controls take an `ssize_t`.
+    unsafe { tikv_jemalloc_ctl::raw::write(control.to_bytes_with_nul(), milliseconds) }.is_ok()
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -52,9 +83,23 @@ mod tests {
     use std::time::{Duration, Instant};
 
     #[test]
-    fn large_blocks_have_an_arena_whose_decay_can_be_set() {
+    fn every_arena_returns_freed_blocks_at_once_only_while_memory_is_short() {
         std::hint::black_box(vec![1u8; 1 << 20]);
-        assert!(super::set_decay_of_large_blocks(super::USUAL_DECAY_MS));
+        // A thread takes the arena that has the fewest.
+        std::thread::scope(|threads| {
+            let barrier = std::sync::Arc::new(std::sync::Barrier::new(2));
+            for barrier in [barrier.clone(), barrier] {
+                threads.spawn(move || (std::hint::black_box(vec![1u8; 100]), barrier.wait()));
+            }
+        });
+        let mut watches = super::watches(256 << 20);
+        let states = [100, 150, 210, 150, 140, 80].map(|resident_mb: u64| {
+            watches.each_mut().map(|it| {
+                it.adjust(resident_mb << 20);
+                it.is_short
+            })
+        });
+        assert_eq!(states, [[false; 2], [true, false], [true; 2], [true; 2], [true, false], [false; 2]]);
     }
 
     #[test]

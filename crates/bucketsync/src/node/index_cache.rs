@@ -19,7 +19,7 @@ const SHED_STEPS: usize = 8;
 /// Never returns. The cache grows only while the process takes less than `resident_limit`, and shrinks while it takes well more. While this node copies tables from
 /// the source, only what the stream needs is read.
 pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copying: impl Fn() -> bool) {
-    // New streams are refused at the limit. So with a margin, they cannot push the cache out bit by bit.
+    // New streams are refused at the limit, unless the budget is small. So with a margin, they cannot push the cache out bit by bit.
     let margin = resident_limit / 16;
     // A backfill's rows stop at three quarters of the budget. A copy takes more later, and the page cache needs some, or reads are made twice.
     index.set_memory_reserve(resident_limit / 7);

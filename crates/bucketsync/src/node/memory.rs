@@ -8,6 +8,8 @@ const MB: u64 = 1 << 20;
 const ASSUMED_BYTES: u64 = 4096 * MB;
 /// A smaller cgroup is treated as this large.
 const LEAST_BYTES: u64 = 128 * MB;
+/// What a copy, a merge and a flush can take between them within a second or two, however small the budget.
+const BURST_BYTES: u64 = 80 * MB;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Shares {
@@ -23,6 +25,8 @@ pub struct Shares {
     pub sessions: u64,
     /// For the whole process. A cgroup also counts sockets and pages that are not written yet.
     pub resident: u64,
+    /// The row index's cache grows only while the whole process takes less than this.
+    pub resident_with_cache: u64,
 }
 
 impl Shares {
@@ -51,6 +55,7 @@ impl Shares {
             unsent,
             ended_streams,
             resident: budget - budget / 8,
+            resident_with_cache: budget - (budget / 8).max(BURST_BYTES).min(budget / 2),
             sessions: budget.saturating_sub(taken).max(budget / 4),
         }
     }

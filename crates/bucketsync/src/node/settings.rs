@@ -114,9 +114,9 @@ pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
     }
 }
 
-/// The most memory that the whole process should take.
+/// The most memory that the whole process may take while the row index's cache grows.
 pub fn resident_limit(config: &Config) -> usize {
-    shares(config).resident as usize
+    shares(config).resident_with_cache as usize
 }
 
 pub fn ingest(config: &Config) -> bucketsync_ingest::Options {

@@ -47,7 +47,7 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug)]
 pub struct CopyMemory {
-    /// The most that a first copy spends on knowing which rows have come, if that is over 32 MB. It wants 2 bytes a row.
+    /// The most that a first copy spends on knowing which rows have come. It wants 2 bytes a row.
     pub filter_bytes: usize,
     /// If a table's records take more of the row index than this, a copy spools its rows, and compares them in key order.
     /// A larger row index also has its tables of release 0.4.1 migrated to key order.
@@ -87,7 +87,14 @@ impl Options {
             workers,
             in_flight_bytes: usual.in_flight_bytes.min(memory_bytes / 8),
             copy_connections: usual.copy_connections.min(workers.div_ceil(2)),
-            copy_memory: CopyMemory { filter_bytes: memory_bytes, ..usual.copy_memory },
+            copy_memory: CopyMemory {
+                filter_bytes: memory_bytes / 2,
+                seen_keys: usual
+                    .copy_memory
+                    .seen_keys
+                    .min(memory_bytes / 4 / size_of::<bucketsync_row_index::Key>()),
+                ..usual.copy_memory
+            },
             dry_run_bytes: memory_bytes,
             ..usual
         }
@@ -107,7 +114,7 @@ impl Default for Options {
             gathered_bytes: 8 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
             // 36 MB of keys. A billion rows make 640 files.
-            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 3 << 19 },
+            copy_memory: CopyMemory { filter_bytes: 128 << 20, records_bytes: u64::MAX, seen_keys: 3 << 19 },
             deferral: DeferralOptions {
                 bulk_changes: 100,
                 slow_lookup: Duration::from_micros(50),

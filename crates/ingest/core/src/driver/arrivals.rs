@@ -3,7 +3,7 @@
 use bucketsync_row_index::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// 32 MB, of which a small table touches little.
+/// For a table whose size was underestimated: 32 MB, or a quarter of what the filter may take.
 const LEAST_WORDS: usize = 4 << 20;
 /// One new key in 300 then looks like a repeat, and with twice as many one in 25.
 const KEYS_PER_WORD: usize = 4;
@@ -16,7 +16,8 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(estimated_rows: u64, most_bytes: usize) -> Self {
-        let words = (estimated_rows as usize / KEYS_PER_WORD).min(most_bytes / 8).max(LEAST_WORDS);
+        let most = (most_bytes / 8).max(4);
+        let words = (estimated_rows as usize / KEYS_PER_WORD).clamp(LEAST_WORDS.min(most / 4), most);
         Self { words: vec![0; words], keys: 0 }
     }
 
