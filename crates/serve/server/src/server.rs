@@ -192,7 +192,7 @@ impl Server {
 
     /// Gives a connection to another port the client port's TLS, if it has any. None if the handshake fails.
     pub async fn secure(&self, tcp: TcpStream) -> Option<impl AsyncRead + AsyncWrite + Unpin + Send + use<>> {
-        port::secure(&self.0, tcp).await
+        port::secure(&self.0, tcp, std::time::Duration::ZERO).await
     }
 
     /// Ends the snapshots that are being built or sent, and returns once none of their files is left.

@@ -14,6 +14,7 @@ const WORTH_SHARING: usize = 2048;
 
 /// A larger buffer is freed after use.
 const MAX_SPARE_BYTES: usize = 512 << 10;
+const MOST_UNUSED_BYTES: usize = 16 << 10;
 
 thread_local! {
     /// Plain lines are written to the same memory each time, which is then still in the processor's cache.
@@ -295,7 +296,11 @@ impl Body {
 
     fn cut_tail(&mut self) {
         if !self.tail.is_empty() {
-            let tail = mem::take(&mut self.tail);
+            let mut tail = mem::take(&mut self.tail);
+            // A compressor reserves room for its worst case, and a stream is charged only for what it has to send.
+            if tail.capacity() - tail.len() > MOST_UNUSED_BYTES {
+                tail.shrink_to_fit();
+            }
             self.push(tail.into());
         }
     }

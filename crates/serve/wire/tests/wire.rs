@@ -348,3 +348,14 @@ fn what_one_body_was_given_since_a_mark_suits_another() {
         assert!(first.since(mark, usize::MAX).is_none());
     }
 }
+
+#[test]
+fn a_long_line_that_compresses_well_keeps_little_memory_while_it_waits() {
+    let text = "a".repeat(1 << 20);
+    for encoding in [Encoding::Gzip, Encoding::Zstd] {
+        let mut body = Body::new(Format::Bson, encoding);
+        body.line(&Line::Data { bucket: &text, span: None, ops: &[] });
+        let kept: usize = body.take().into_iter().map(|it| it.try_into_mut().unwrap().capacity()).sum();
+        assert!(kept < 64 << 10, "{encoding:?} keeps {kept} bytes");
+    }
+}

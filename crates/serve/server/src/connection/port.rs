@@ -108,18 +108,20 @@ async fn until_stream(
             return None;
         }
     }
-    let mut serving =
-        pin!(async { http::serve(shared, secure(shared, tcp).await?, address, &admin, unanswered).await });
+    let mut serving = pin!(async {
+        let socket = secure(shared, tcp, shared.overload.decisions().write_delay).await?;
+        http::serve(shared, socket, address, &admin, unanswered).await
+    });
     // The first poll does the costly part of a handshake. Later ones can come no faster than the first ones did.
     poll_fn(|cx| (serving.as_mut().poll(cx), pass.take()).0).await
 }
 
-/// Gives a connection the port's TLS, if it has any. None if the handshake fails.
-pub async fn secure(shared: &Shared, tcp: TcpStream) -> Option<Socket> {
+/// Gives a connection the port's TLS, if it has any. None if the handshake fails. Its first write may wait for `delay`, in a batch
+/// that the tablets' threads send.
+pub async fn secure(shared: &Shared, tcp: TcpStream, delay: Duration) -> Option<Socket> {
     let mut tcp = BatchedTcp::new(tcp);
     let Some(tls) = shared.credentials.tls() else { return Some(Socket::Left(tcp)) };
     // The client answers with three packets, so those come in a burst too.
-    let delay = shared.overload.decisions().write_delay;
     if !delay.is_zero() {
         tcp.batch_next_write(Some((&shared.streaming.other_writes, delay)));
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Version, header};
@@ -34,6 +34,8 @@ const STARTUP: &str = "/probes/startup";
 const LIVENESS: &str = "/probes/liveness";
 const READINESS: &str = "/probes/readiness";
 const ROOM: &str = "/probes/room";
+/// What each byte of a body adds to its time limit. A link of 32 kbit/s brings any request.
+const TIME_PER_BYTE: Duration = Duration::from_micros(250);
 
 const FOR_BROWSERS: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
@@ -281,19 +283,18 @@ async fn json_body<T: DeserializeOwned + Send + 'static>(
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
     }
-    let read = async {
-        let mut bytes = Vec::new();
-        while let Some(frame) = body.frame().await {
-            let frame = frame.map_err(|_| Reason::BadRequest.because("The request's body is cut off"))?;
-            bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
-            if bytes.len() > limit {
-                return Err(too_large());
-            }
-            request::charge_for(&mut charge, bytes.len())?;
-        }
-        Ok(Content { bytes: bytes.into(), is_bson: false })
-    };
     let late = |_| Reason::TooSlow.because("The request's body did not arrive in time");
-    let content = tokio::time::timeout(shared.timeouts.request, read).await.map_err(late)??;
-    request::parse(shared, charge, content).await
+    let (mut bytes, began) = (Vec::new(), Instant::now());
+    loop {
+        let earned = shared.timeouts.request + TIME_PER_BYTE * bytes.len() as u32;
+        let wait = earned.saturating_sub(began.elapsed()).min(shared.timeouts.request);
+        let Some(frame) = tokio::time::timeout(wait, body.frame()).await.map_err(late)? else { break };
+        let frame = frame.map_err(|_| Reason::BadRequest.because("The request's body is cut off"))?;
+        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+        if bytes.len() > limit {
+            return Err(too_large());
+        }
+        request::charge_for(&mut charge, bytes.len())?;
+    }
+    request::parse(shared, charge, Content { bytes: bytes.into(), is_bson: false }).await
 }

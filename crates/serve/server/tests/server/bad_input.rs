@@ -66,6 +66,23 @@ async fn a_request_that_never_finishes_loses_its_socket() {
 }
 
 #[tokio::test]
+async fn a_large_request_may_take_longer_than_the_time_limit_while_it_keeps_coming() {
+    let mut options = options();
+    options.timeouts.request = Duration::from_secs(3);
+    let node = Node::start(options).await;
+    let body = json!({"parameters": {"padding": "x".repeat(200_000)}}).to_string();
+    let whole = request("POST /sync/stream", &token("ann"), &body);
+    let mut socket = node.send("").await;
+    for piece in whole.as_bytes().chunks(5000) {
+        socket.write_all(piece).await.expect("the node has hung up");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+}
+
+#[tokio::test]
 async fn a_user_with_large_requests_is_refused_first_and_then_makes_way_for_others() {
     let mut options = options();
     options.limits.max_session_bytes = 4 << 20;
