@@ -113,7 +113,7 @@ impl Gauge {
 
     fn charge(&self, keys: usize, began: Instant) {
         let (mut spent, now) = (self.spent.lock(), Instant::now());
-        if now - began > self.options.slow_lookup * keys as u32 {
+        if (now - began) / keys as u32 > self.options.slow_lookup {
             let began = began.max(std::mem::replace(&mut spent.charged_until, now));
             spent.paid_at = spent.paid_at.max(began) + 2 * (now - began);
         }
