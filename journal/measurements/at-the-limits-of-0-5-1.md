@@ -61,7 +61,7 @@ The process peaked at 1,720 MB. The deploy was not run again after the fixes.
 
 | Budget | Before | After |
 | --- | --- | --- |
-| 256 MB | **Killed** in the first copy, in five runs of five | Both runs passed the first copy and `verify`. The one that was followed further ran a deploy for ten minutes, unfinished, and tablets waited 1.3 s at most. |
+| 256 MB | **Killed** in the first copy, in four runs of four | Both runs passed the first copy and `verify`. The one that was followed further ran a deploy for ten minutes, unfinished, and tablets waited 1.3 s at most. |
 | 384 MB | **Killed** in the deploy, in the one run | Both runs passed all three. Tablets waited 0.9 s at most. |
 
 [The bug](../bugs/ingest/bug-a-first-copy-outgrew-a-small-budget.md#a-third-cause) has what changed.
