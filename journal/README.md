@@ -469,6 +469,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Rows in many ranked groups stalled every tablet](bugs/ingest/bug-rows-in-many-groups-stalled-everyone.md) | Fixed | 0.5.1 |
 | [Updates of a row that is too large to keep starved its readers](bugs/ingest/bug-updates-of-a-row-too-large-to-keep-starved-its-readers.md) | Fixed | 0.5.1 |
 | [A reload sent all of a table's timed or ranked rows again](bugs/ingest/bug-reload-sent-timed-and-ranked-rows-again.md) | Fixed | 0.5.1 |
+| [A copy's keys were written in bursts](bugs/ingest/bug-a-copys-keys-were-written-in-bursts.md) | Fixed | 0.5.1 |
+| [A deploy read its records twice, on the stream's thread](bugs/ingest/bug-a-deploy-read-its-records-twice.md) | Fixed | 0.5.1 |
+| [A sample let cold batches stall everyone](bugs/ingest/bug-a-sample-let-cold-batches-stall-everyone.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -1018,6 +1021,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Behind the shipped HAProxy config, tablets that read steadily were dropped as stalled](bugs/serving/bug-slow-tablets-behind-haproxy-passed-for-stalled.md) | Fixed | 0.5.1 |
 | [An urgent bucket overwrote the last query's row in the stock SDK, for good](bugs/serving/bug-an-urgent-bucket-overwrote-the-last-querys-row.md) | Fixed | 0.5.1 |
 | [A subscription that was too large took others down with it](bugs/serving/bug-a-large-subscription-failed-others.md) | Fixed | 0.5.1 |
+| [The leads on serving of 0.5.0](bugs/serving/the-leads-on-serving-of-0-5-0.md) | Fixed | 0.5.1 |
 
 ### Write checkpoints: bugs
 
