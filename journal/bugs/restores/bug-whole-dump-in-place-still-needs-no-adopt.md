@@ -27,4 +27,4 @@ table that came back before its key. A nightly import does just that, and would 
 - On MySQL, a load with the binlog off, of a dump that has the latest reservations.
 
 **Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`,
-`a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.
+`a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_dump_that_is_loaded_while_the_nodes_are_stopped…`, `known_issue_running_nodes_follow_a_dump_on_mongodb`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.

@@ -593,3 +593,50 @@ async fn on_mongodb_a_collection_follows_a_new_strength_of_its_language() {
     replace(2).await;
     sync(&mut device, &cluster, &titles(&app, doc! {"crew": {"$ne": "SOUTH"}}).await).await;
 }
+
+/// Loads a dump as `mongorestore --drop` does, which goes by size. Returns whether the tablet then keeps a later job until `adopt`.
+async fn keeps_a_job_through_a_load(is_running: bool) -> bool {
+    let (server, app) = filled().await;
+    let cluster = start(&server, MY_JOBS).await;
+    let (node, mut device, mut dump) = (cluster.node(0), Device::new(&cluster), Vec::new());
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    for name in ["jobs", "members", "_bucketsync"] {
+        let collection = app.collection::<Document>(name);
+        let documents: Vec<_> = collection.find(doc! {}).await.unwrap().try_collect().await.unwrap();
+        dump.push((collection, documents));
+    }
+    app.collection("jobs").insert_one(job(1000)).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    // So the record is later than the dump's, whenever the last follow-up came.
+    node.deploy(&format!("{}# Edited\n", config(MY_JOBS))).await.unwrap();
+    if !is_running {
+        node.stop().await.unwrap();
+    }
+    for (collection, documents) in dump {
+        collection.drop().await.unwrap();
+        collection.insert_many(documents).await.unwrap();
+        if is_running {
+            sync(&mut device, &cluster, &adas_titles(&app).await).await;
+            return device.titles("jobs").contains_key("1000");
+        }
+    }
+    node.start().unwrap();
+    crate::sharding::await_report(node, "a dump seems to have been loaded").await;
+    let is_kept = !node.is_ready().await;
+    node.admin(&["adopt", "--yes"]).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    is_kept
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_dump_that_is_loaded_while_the_nodes_are_stopped_waits_for_adopt_on_mongodb() {
+    assert!(keeps_a_job_through_a_load(false).await);
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_running_nodes_follow_a_dump_on_mongodb() {
+    assert!(keeps_a_job_through_a_load(true).await, "known issue: the job left with no `adopt`");
+}
