@@ -287,7 +287,8 @@ impl Probes {
         check_origin(writer.source().slot, &publication)?;
         let followed = Vec::from_iter(writer.source().tables.values().filter_map(described));
         let sign = reload::sign_in_schemas(&followed, rules.wanted(), &publication);
-        let sign = sign.or_else(|| reload::sign_in_tables(&named_tables(writer, rules), &publication));
+        let sign =
+            sign.or_else(|| reload::sign_in_tables(&named_tables(writer, rules, &self.named), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());
         }
@@ -304,7 +305,8 @@ impl Probes {
         };
         let schema = schema_of(&publication);
         review(writer, copies, rules, &schema, &judge)?;
-        (self.followed, self.named) = (KnownNames::of(writer).into(), named_tables(writer, rules));
+        (self.followed, self.named) =
+            (KnownNames::of(writer).into(), named_tables(writer, rules, &self.named));
         let changeovers = writer.source().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, self.is_continuous) = (Some(publication.into()), true);
@@ -312,10 +314,10 @@ impl Probes {
     }
 }
 
-fn named_tables(writer: &SourceWriter, rules: &Rules) -> Arc<[reload::Named]> {
+fn named_tables(writer: &SourceWriter, rules: &Rules, earlier: &[reload::Named]) -> Arc<[reload::Named]> {
     let named =
         writer.source().tables.with_parked().filter(|(_, it)| rules.wanted().names.contains(&it.name));
-    named.filter_map(|(_, it)| described(it).and_then(reload::Named::of)).collect()
+    named.filter_map(|(_, it)| reload::Named::of(described(it)?, earlier)).collect()
 }
 
 /// No commit that the log has any part of starts after this.

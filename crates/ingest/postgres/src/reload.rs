@@ -23,13 +23,17 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 pub struct Named {
     oid: ObjectId,
     name: TableName,
+    /// Whether it has had one, which a load drops before the table.
+    had_key: bool,
 }
 
 impl Named {
     /// A partition gets its key when it is attached, whoever makes it.
-    pub fn of(table: &Table) -> Option<Self> {
+    pub fn of(table: &Table, earlier: &[Self]) -> Option<Self> {
+        let had_key =
+            table.primary_key.is_some() || earlier.iter().any(|it| it.oid == table.oid && it.had_key);
         let name = table.present(&table.name).clone();
-        table.partition_of.is_empty().then_some(Self { oid: table.oid, name })
+        table.partition_of.is_empty().then_some(Self { oid: table.oid, name, had_key })
     }
 
     fn namesake<'a>(&self, now: &'a Publication) -> Option<&'a Table> {
@@ -38,7 +42,7 @@ impl Named {
 
     fn was_loaded_before_its_key(&self, now: &Publication) -> bool {
         self.namesake(now).filter(|_| !now.existing.contains(&self.oid)).is_some_and(|table| {
-            (now.keyed_later.contains(&table.oid) || table.primary_key.is_none())
+            (now.keyed_later.contains(&table.oid) || self.had_key && table.primary_key.is_none())
                 && !now.renamed_by.contains_key(&table.oid)
         })
     }

@@ -190,6 +190,18 @@ async fn dropping_the_last_tenants_schema_needs_nobody() {
 }
 
 #[tokio::test]
+async fn tables_that_are_made_again_as_they_were_need_nobody() {
+    let tables = format!("{ITEMS} CREATE TABLE keyless (id int); ALTER TABLE keyless REPLICA IDENTITY FULL;");
+    let mut rig =
+        Rig::start(&tables, &format!("{BY_LIST}  keyless: {{data: [SELECT id FROM keyless]}}")).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(&format!("DROP TABLE items, keyless; {tables} {}", insert_items(1, 3)));
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
 async fn an_import_that_replaces_one_table_needs_nobody() {
     let rig = Rig::start(
         &format!("CREATE TABLE older (id int PRIMARY KEY); {ITEMS} {}", insert_items(1, 10)),
