@@ -70,11 +70,27 @@ pub struct Fit {
 pub type Collations = BTreeMap<String, BTreeMap<String, String>>;
 
 impl Fit {
+    /// Stands for the collation of a column whose tables or shards differ in it.
+    pub const MIXED: &str = "mixed";
+
     pub fn has_booleans(&self) -> bool {
         self.document_tags != 0
     }
 
-    /// What a config needs whose sources need these two. Where they differ on a column's collation, this one decides.
+    /// What a config needs whose sources need these two.
+    #[must_use]
+    pub fn beside(mut self, other: &Self) -> Self {
+        for (table, columns) in &mut self.collations {
+            for (column, own) in columns {
+                if other.collations.get(table).and_then(|it| it.get(column)).is_some_and(|it| it != own) {
+                    *own = Self::MIXED.into();
+                }
+            }
+        }
+        self.with(other)
+    }
+
+    /// With whatever an earlier fit had besides.
     #[must_use]
     pub fn with(self, other: &Self) -> Self {
         let mut collations = other.collations.clone();

@@ -106,6 +106,7 @@ impl<'a> Service<'a> {
         let is_error = |it: &&Diagnostic| it.severity == Severity::Error;
         let plan = Plan::compile_joined(&request.config(self.copied.table.has_documents))
             .map_err(|found| found.0.iter().find(is_error).unwrap().clone())?;
+        let plan = if self.is_fitted { plan } else { plan.with_earlier_matches() };
         let fit = plan.best_fit(&self.tables, self.copied.has_ascii_case);
         let plan = plan.fitted(if self.is_fitted { fit } else { Default::default() });
         let mut findings = plan.review(&self.tables);

@@ -76,7 +76,7 @@ impl Schemas {
     /// If the sources need different fits, the check of each refuses the queries that would be wrong on it.
     pub fn best_fit(&self, plan: &Plan) -> Fit {
         let fits = self.ask(plan, |_, schema, part| schema.best_fit(part));
-        fits.iter().fold(Fit::default(), Fit::with)
+        fits.iter().fold(Fit::default(), Fit::beside)
     }
 
     pub fn fitted(&self, plan: Plan) -> Plan {

@@ -45,7 +45,10 @@ impl Plan {
         let Self { fit, .. } = self;
         [
             (OF_DOCUMENTS, if fit.matches_by_type { Vec::new() } else { self.places_that_match_documents() }),
-            (OF_COLLATIONS, if fit.follows_collations { Vec::new() } else { self.places_under(collations) }),
+            (
+                OF_COLLATIONS,
+                if self.has_source_matches() { Vec::new() } else { self.places_under(collations) },
+            ),
         ]
     }
 

@@ -32,14 +32,23 @@ impl Plan {
     }
 
     fn findings(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
-        let faults = [self.clock_faults(), self.spelling_faults(tables), self.tenant_faults(tables)].concat();
+        let faults = [
+            self.clock_faults(),
+            self.collation_faults(tables),
+            self.spelling_faults(tables),
+            self.tenant_faults(tables),
+        ]
+        .concat();
         let mut found = Vec::from_iter(faults.into_iter().map(|it| it.error));
         found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));
         }
         found.extend(
-            self.queries.review(tables, &self.fit).into_iter().filter(|it| !self.warnings.contains(it)),
+            self.queries
+                .review(tables, &self.meaning(tables))
+                .into_iter()
+                .filter(|it| !self.warnings.contains(it)),
         );
         found.extend(self.queries.review_nulls(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.earlier_nulls());
@@ -57,6 +66,7 @@ impl Plan {
 
     fn all_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = self.clock_faults();
+        faults.extend(self.collation_faults(tables));
         faults.extend(self.spelling_faults(tables));
         faults.extend(self.tenant_faults(tables));
         if tables.iter().any(SourceTable::has_documents) {

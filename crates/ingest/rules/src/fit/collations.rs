@@ -6,15 +6,15 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bucketsync_model::{Collations, Fingerprint, Value};
+use bucketsync_model::{Collations, Fingerprint, Fit, Value};
 
 use super::lookalikes::{Name, name};
-use crate::diagnostic::Place;
+use crate::diagnostic::{Diagnostic, Place, Severity};
 use crate::expr::{Expr, Function as F, Spelling};
 use crate::leaves::{Document, Field};
 use crate::plan::joins::{Computed, Role};
 use crate::plan::selection::{Selection, Spellings};
-use crate::plan::{Definition, Input, Plan, Route, Slot, Step, Tree, routed_mut};
+use crate::plan::{Definition, Fault, Input, Plan, Route, Slot, Step, Tree, routed_mut};
 use crate::source_types::{SourceTable, TypeModifier};
 
 /// In a fit, these stand for a column that is matched by its bytes, and for one whose collation a node cannot follow.
@@ -95,7 +95,7 @@ impl Plan {
                     stored
                         .and_modify(|it| {
                             if it != own {
-                                *it = UNFOLLOWED.into()
+                                *it = Fit::MIXED.into()
                             }
                         })
                         .or_insert(own.into());
@@ -113,6 +113,34 @@ impl Plan {
         places.sort_by_key(|it| it.bytes.start);
         places.dedup_by_key(|it| it.line);
         places
+    }
+
+    /// A key whose tables or shards differ in its collation goes by bytes. That is wrong for each of those that has a loose one.
+    pub(crate) fn collation_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
+        let own = if self.has_source_matches() { self.collations_in(tables) } else { return Vec::new() };
+        let mut faults = Vec::new();
+        for (definition, it) in self.definitions.iter().enumerate().filter(|it| !it.1.denies()) {
+            for key in it.selections.iter().flat_map(|of| of.keys.iter().map(move |it| (of, it))) {
+                let is_mixed = stored_for(&own, key)
+                    .chain(stored_for(&self.fit.collations, key))
+                    .any(|it| it == Fit::MIXED);
+                if is_mixed && stored_for(&own, key).any(|it| it != BYTES) {
+                    let column = columns_in(key)[0];
+                    let error = Diagnostic {
+                        severity: Severity::Error,
+                        message: format!(
+                            "the tables or shards that this query reads differ in the collation of `{column}`"
+                        ),
+                        fix:
+                            "give it one collation in them all; to compare bytes, put both sides in `hex(…)`"
+                                .into(),
+                        place: key.0.place_of(column),
+                    };
+                    faults.push(Fault { definition, tables: vec![key.0.table.clone()], error });
+                }
+            }
+        }
+        faults
     }
 
     /// It must precede any fit that reads which queries share buckets.

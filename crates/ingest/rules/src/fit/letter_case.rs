@@ -3,6 +3,7 @@
 //! Unless its plan is [fitted](Plan::fitted) to ASCII, a node changes the case of all of a claim's letters. A key that kept to ASCII, as the source may, would
 //! then miss its own user's claim. So a config that cannot be fitted, and has such a key, is [refused](Plan::case_faults).
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 
 use bucketsync_model::Value;
@@ -191,13 +192,15 @@ impl Plan {
     }
 
     /// Whether it changes a case, and its tables' text has none of Unicode's special cases.
-    pub(crate) fn should_have_simple_case(&self, tables: &[SourceTable]) -> bool {
-        let texts = || tables.iter().flat_map(|it| &it.columns).filter(|it| it.class.is_collatable());
-        let has_simple_case = tables.iter().any(|it| Database::of_table(it) == Database::MySql)
+    pub(crate) fn should_have_simple_case(&self, tables: &[impl Borrow<SourceTable>]) -> bool {
+        let tables = || tables.iter().map(Borrow::borrow);
+        let texts = || tables().flat_map(|it| &it.columns).filter(|it| it.class.is_collatable());
+        let has_simple_case = tables().any(|it| Database::of_table(it) == Database::MySql)
             || texts().any(|it| !it.modifier.has_ascii_case())
                 && texts().all(|it| it.modifier != TypeModifier::FullCase);
         let mut notes = self.queries.all().flatten().flat_map(|it| &it.query.notes);
         has_simple_case
+            && self.revision.has_source_matches()
             && (self.nodes_change_case()
                 || self.definitions.iter().any(Definition::changes_case)
                 || notes.any(|it| it.0 == Form::SpecialCase))

@@ -12,6 +12,8 @@ pub mod members;
 mod named_members;
 mod stand_ins;
 
+use std::borrow::Borrow;
+
 use bucketsync_model::Fit;
 use itertools::Itertools;
 
@@ -36,12 +38,11 @@ impl Plan {
         let has_keys = self.selections().any(|it| !it.keys.is_empty() || !it.results().is_empty());
         let of_documents = own().filter(|_| has_documents && has_keys).unique_by(|it| &it.table.tag.name);
         let document_tags = of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it));
-        let has_source_matches =
-            self.revision.has_source_matches() && self.queries.matches != Some(Matches::AsSynced);
+        let has_source_matches = self.has_source_matches();
         let follows_collations =
             has_source_matches && tables.iter().any(|it| Database::of_table(it) == Database::MySql);
         Fit {
-            has_simple_case: self.revision.has_source_matches() && self.should_have_simple_case(tables),
+            has_simple_case: self.should_have_simple_case(tables),
             denies_by_text: !has_documents && own().any(Selection::denies_by_a_member),
             follows_collations,
             collations: if follows_collations { self.collations_in(tables) } else { Default::default() },
@@ -52,6 +53,19 @@ impl Plan {
             matches_by_type: document_tags != 0
                 && has_source_matches
                 && self.tied_to_others().next().is_some(),
+        }
+    }
+
+    pub(crate) fn has_source_matches(&self) -> bool {
+        self.revision.has_source_matches() && self.queries.matches != Some(Matches::AsSynced)
+    }
+
+    /// What the review goes by, so that a plan has one verdict before and after it is fitted.
+    pub(crate) fn meaning(&self, tables: &[impl Borrow<SourceTable>]) -> Fit {
+        Fit {
+            follows_collations: self.has_source_matches(),
+            has_simple_case: self.should_have_simple_case(tables),
+            ..Fit::default()
         }
     }
 

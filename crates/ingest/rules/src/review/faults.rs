@@ -30,7 +30,7 @@ impl Plan {
 
     pub(crate) fn faults_of_queries(&self, all: Vec<&SourceTable>) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
-        report.fit = self.fit();
+        report.fit = self.meaning(&all);
         for (entry, stream) in self.reviewed() {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {

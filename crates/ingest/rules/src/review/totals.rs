@@ -10,12 +10,13 @@ use crate::parse::branch::Branch;
 use crate::parse::grouping::Grouped;
 use crate::parse::queries::{Queries, Split};
 use crate::parse::query::{ItemKind, Query, Scalar, Table, Term};
+use crate::typing::Database;
 
 const FIX: &str = "make the id of just what the rows are grouped by, as in `channel AS id` or `channel || '.' || day AS id`";
 
 pub fn check(split: &Split, typing: &Typing, report: &mut Report) {
     let Some((Grouped { grouping, span }, id)) = totals_of(&split.query) else { return };
-    let follows_collations = report.fit.follows_collations;
+    let follows_collations = report.fit.follows_collations && typing.database() == Some(Database::MySql);
     let mut refuse = |message: &str, fix: &str| report.error(Problem::new(span.clone(), message, fix));
     let parts = grouping.parts_of_id(id);
     let is_spelt = |value: &Scalar| {

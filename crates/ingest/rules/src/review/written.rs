@@ -5,6 +5,7 @@
 use std::cell::LazyCell;
 
 use bucketsync_model::Value;
+use itertools::Itertools;
 use sqlparser::ast;
 
 use super::nulls::expressions;
@@ -14,7 +15,7 @@ use crate::expr::{Expr, Function as F, Polarity, in_simple_case};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Scalar, Test};
 use crate::source_types::TypeModifier;
-use crate::typing::{Database, Origin};
+use crate::typing::{Database, Origin, Place};
 
 /// What is wrong, and what to write instead.
 type Refusal = (&'static str, &'static str);
@@ -128,6 +129,14 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "under the collation C, Postgres changes the case of no letter beyond ASCII",
                 "write the constant in the case that is meant",
             )),
+            (Form::ListForRequest, Database::MySql)
+                if report.fit.follows_collations && mixes_collations(&typing.of(value)) =>
+            {
+                Some((
+                    "MySQL compares this whole list under one of its collations, and queries each item under its own",
+                    "write each `=` by itself, joined by OR",
+                ))
+            }
             (Form::ListForRequest, Database::Postgres | Database::MySql) => list(&typing.of(value)),
             (Form::SimpleCase, Database::MySql) => simple_case(&typing.of(value)),
             (Form::TruthTest, Database::MySql) if has_a_zero_null(&typing.of(value)) => Some(ZERO_DATE),
@@ -247,6 +256,13 @@ fn list(test: &Typed) -> Option<Refusal> {
         "the source gives the constants in this list the type and the collation of its column, and queries do not",
         "write each `=` by itself, joined by OR",
     ))
+}
+
+fn mixes_collations(list: &Typed) -> bool {
+    let of_rows = list.arguments.iter().filter(|it| matches!(it.of.place, Place::Row(_)));
+    let texts = of_rows
+        .filter(|it| it.of.text.collation.is_some() || matches!(it.of.sql, Sql::Text | Sql::Untyped(_)));
+    !texts.map(|it| it.of.text.collation).all_equal()
 }
 
 fn rounds_its_list(test: &Typed) -> bool {

@@ -140,12 +140,9 @@ fn a_config_in_service_matches_by_bytes_until_a_deploy_says_otherwise() {
             json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}});
         matches.into_iter().for_each(|it| config["config"]["matches"] = it.into());
         let plan = Plan::compile(&config.to_string()).unwrap();
+        let plan = if is_earlier { plan.with_earlier_matches() } else { plan };
         let fit = plan.best_fit(&tables, false);
-        plan.fitted(if is_earlier {
-            Fit { follows_collations: false, collations: Default::default(), ..fit }
-        } else {
-            fit
-        })
+        plan.fitted(fit)
     };
     let bucket = |plan: &Plan| {
         let querier = plan.querier(json!({"sub": "Ánn"}).as_object().unwrap(), None, true, &[]);
@@ -173,4 +170,38 @@ fn a_config_in_service_matches_by_bytes_until_a_deploy_says_otherwise() {
             is_refiled
         );
     }
+}
+
+#[test]
+fn two_collations_are_refused_in_a_list_or_among_shards_even_before_the_fit() {
+    let with = |folding| {
+        let mut it = table(ColumnType::FoldedText);
+        it.columns[0].modifier =
+            TypeModifier::Collated(Collation { folding, ignores_padding: false, is_by_letter: true });
+        it
+    };
+    let [loose, exact] = [Folding::CaseAndAccents, Folding::None].map(with);
+    let plan = |condition: &str| {
+        crate::world::compile(&crate::world::stream(&format!("SELECT a AS id FROM t WHERE {condition}")))
+    };
+    let is_refused = |plan: &Plan, table: &SourceTable| !plan.faults(std::slice::from_ref(table)).is_empty();
+
+    let mut both = loose.clone();
+    both.columns.push(SourceColumn { name: "b".into(), ..exact.columns[0].clone() });
+    assert!(
+        is_refused(&plan("auth.user_id() IN (a, b)"), &both)
+            && is_refused(&plan("a IN (SELECT o.b FROM t AS o)"), &both)
+    );
+    assert!(!is_refused(&plan("auth.user_id() = a OR auth.user_id() = b"), &both));
+
+    let owned = plan("a = auth.user_id()");
+    assert!(owned.review(std::slice::from_ref(&loose)).iter().all(|it| !it.fix.contains("matches")));
+    let [first, second] = [&loose, &exact].map(|it| owned.best_fit(std::slice::from_ref(it), false));
+    let owned = owned.fitted(first.beside(&second));
+    let querier = owned.querier(json!({"sub": "Ann"}).as_object().unwrap(), None, true, &[]);
+    assert_eq!(
+        querier.resolve(&owned, Default::default(), |_, _, _| {}).unwrap()[0].parameters,
+        r#"["Ann"]"#
+    );
+    assert!(is_refused(&owned, &loose) && !is_refused(&owned, &exact));
 }
