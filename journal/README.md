@@ -753,6 +753,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A constant number and constant text were compared as in SQLite](bugs/queries/bug-constants-of-two-types-were-compared-as-in-sqlite.md) | Fixed | 0.5.1 |
 | [Ties at a limit went by the table's order of a key's columns](bugs/queries/bug-ties-went-by-the-tables-order-of-a-key.md) | Fixed | 0.5.1 |
 | [Totals for either of two claims shared an id](bugs/queries/bug-totals-of-two-claims-shared-an-id.md) | Fixed | 0.5.1 |
+| [Three gaps in the grants that follow MySQL's collation](bugs/queries/bug-gaps-in-grants-by-collation.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
