@@ -4,7 +4,7 @@
 
 **Fix.** Each review asks whether the active config has outgrown its fit, and then deploys it again. The test is in ingest's `tests/postgres/fits.rs`, and failed before.
 
-At first the old fit served the new table until that deploy ended, and for good if another deploy was waiting for its migration. Now `schema/fits.rs` holds the readers of each table that is new or has other types, while the fit is outgrown. A table that has not changed is not held, so an upgrade that only brings a new kind of fit holds nobody. The test is `no_checkpoint_serves_a_new_table…`, which failed before.
+At first the old fit served the new table until that deploy ended, and for good if another deploy was waiting for its migration. Now `schema/fits.rs` holds the readers of each table that is new or has other types, while the fit is outgrown. A table that has not changed is not held, so an upgrade that only brings a new kind of fit holds nobody. Beside a pending deploy, the active config takes its new fit in place, under a repair. That also ends a leak of 0.4.1 that a waiting deploy carried through the upgrade. The test is `no_checkpoint_serves_a_new_table…`, which failed before.
 
 - **Promise:** S1, Q1, Q3, R10, and P10/P19: after every migration, "including one that creates a table which a query names", a query means what it means in the source, or is held.
 - **Steps, Postgres** (the node starts before the app's first migration, as under Compose):

@@ -15,11 +15,11 @@ async fn start() -> Rig {
 }
 
 fn last_release<S: Server>() -> Setup<S> {
-    Setup::new(std::env::var("RELEASE").unwrap())
+    Setup { items: MANY_ITEMS / 3, ..Setup::new(std::env::var("RELEASE").unwrap()) }
 }
 
 pub async fn start_with<S: Server>(setup: Setup<S>) -> Rig<S> {
-    let setup = Setup { replicas: REPLICAS.len(), items: MANY_ITEMS / 3, has_archive: true, ..setup };
+    let setup = Setup { replicas: REPLICAS.len(), has_archive: true, ..setup };
     let mut rig = setup.launch().await.unwrap();
     // Under release 0.5.0 a first deploy waits for as long as moves overlap.
     let pause = rig.recorder.pause_moves().await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bucketsync_testkit::{Cluster, MongoDb, MySql, Postgres, Source, wait_for};
+use bucketsync_testkit::{Cluster, MongoDb, MySql, Postgres, Source, TokenSigner, wait_for};
 use itertools::Itertools;
 use mongodb::bson::doc;
 
@@ -178,4 +178,34 @@ async fn a_row_that_a_cast_of_release_0_5_0_let_through_leaves() {
     site.upgrade().await;
     site.sync().await;
     assert_eq!(site.ids()["t"], "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+async fn a_deploy_that_waits_for_its_migration_keeps_no_comparison_of_the_last_release() {
+    let postgres = postgres(
+        r#"CREATE TABLE t (id int PRIMARY KEY, acl jsonb); INSERT INTO t VALUES (1, '{"level": true}'), (2, '{"level": 1}')"#,
+    );
+    let mut site = Site::start(
+        "RELEASE",
+        &postgres,
+        &["SELECT id FROM t WHERE acl ->> 'level' = auth.parameter('level')"],
+    )
+    .await;
+    let (node, file) = (site.0.node(0), site.0.sync_config_path());
+    let next = std::fs::read_to_string(&file).unwrap().replace("SELECT id", "SELECT id, later");
+    let file = file.with_extension("next");
+    std::fs::write(&file, next).unwrap();
+    node.admin(&["deploy", "--before-migration", "--no-wait", file.to_str().unwrap()]).await.unwrap();
+    node.set_binary(BINARY.into());
+    node.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    let mut claims = TokenSigner::claims("ada", Duration::from_secs(3600));
+    claims["level"] = 1.into();
+    site.1 = Device::with_token(site.0.signer().sign(&claims));
+    let has_only_its_level = async || {
+        site.sync().await;
+        site.ids().get("t").filter(|it| *it == "2").map(drop)
+    };
+    wait_for("the row whose level is true to leave", has_only_its_level).await.unwrap();
 }

@@ -9,6 +9,7 @@
 //! | `takeover` | Which edited definitions keep the buckets of those that they replace |
 //! | `misfed` | How buckets are repaired that release 0.5.0 kept through a change of sources |
 //! | `rebuild` | When a definition that is built again switches to its new buckets |
+//! | `refit` | Which fit and seals a config has |
 //! | `source_rules` | Each source's part of the rules, and whom it waits for |
 //! | `standby` | How long a replaced config is kept up for a rollback |
 //! | `unchecked` | Whether a deploy that came while the source was away is undone |
@@ -17,6 +18,7 @@
 mod misfed;
 mod proposal;
 mod rebuild;
+mod refit;
 mod source_rules;
 mod standby;
 mod takeover;
@@ -27,7 +29,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Catalog, Event, Fit};
+use bucketsync_model::{Catalog, Event};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
 use itertools::Itertools;
@@ -86,6 +88,8 @@ pub struct Deploys {
     checked_for_seals: Option<u64>,
     /// Whether it has some, which cannot be sealed before the next review.
     is_sealing_put_off: bool,
+    /// Whether the last review found that the active config needs another fit.
+    is_refit_due: bool,
     /// The version that has become active, while its readers wait for the repair of these tables.
     switch: Option<(u64, Vec<TableId>)>,
     /// Whether the last review found that a standby reads something that is gone.
@@ -126,6 +130,7 @@ impl Deploys {
             takeovers: Takeovers::default(),
             checked_for_seals: None,
             is_sealing_put_off: false,
+            is_refit_due: false,
             switch: None,
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
@@ -229,7 +234,8 @@ impl Deploys {
             standby::has_lost_a_name(&writer.state().sources[id], self.rules_of(id), &schema.each[id])
         });
         self.schema = Some(schema);
-        if std::mem::take(&mut self.is_sealing_put_off) || self.has_outgrown_fit(writer) {
+        self.is_refit_due = self.has_outgrown_fit(writer);
+        if std::mem::take(&mut self.is_sealing_put_off) || self.is_refit_due {
             self.checked_for_seals = None;
         }
         self.better_plan = self.better_plan.take().or_else(|| self.plan_to_refit(writer));
@@ -257,7 +263,9 @@ impl Deploys {
             self.replace_plan(writer, &plan);
             return Ok(());
         }
-        if self.seal_active_config(writer) {
+        if std::mem::take(&mut self.is_refit_due) && self.refit_beside_pending(writer)
+            || self.seal_active_config(writer)
+        {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -296,81 +304,6 @@ impl Deploys {
             }
         }
         Ok(())
-    }
-
-    fn fit(&self, plan: Plan) -> Plan {
-        match &self.schema {
-            Some(schema) => schema.fitted(plan),
-            None => plan,
-        }
-    }
-
-    /// The pending config with no fit, if it needs another. One that is only being sealed keeps its meaning.
-    fn plan_to_refit(&self, writer: &Writer) -> Option<Plan> {
-        let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
-        if active.as_ref().is_some_and(|it| {
-            (&it.config, &it.fit, &it.layout) == (&pending.config, &pending.fit, &pending.layout)
-        }) {
-            return None;
-        }
-        let fit = self.schema.as_ref()?.best_fit(self.rules.unfitted_pending_plan()?);
-        (fit != pending.fit).then(|| unfitted(pending))
-    }
-
-    /// The active config's fit, and whatever more its tables have come to need. An earlier release may have known one kind of fit and not another.
-    fn fit_for_active(&self, active: &Catalog) -> Fit {
-        let described = self.schema.as_ref().zip(self.rules.unfitted_active_plan());
-        described.map_or_else(|| active.fit.clone(), |(schema, plan)| schema.best_fit(plan).with(&active.fit))
-    }
-
-    fn has_outgrown_fit(&self, writer: &Writer) -> bool {
-        writer.state().configs.active.as_ref().is_some_and(|it| self.fit_for_active(it) != it.fit)
-    }
-
-    fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
-        if self.seals_names { writer.state().configs.seal(plan, &mut self.rng) } else { plan }
-    }
-
-    /// Deploys the active config again if an earlier release left hidden values in its names, or if it is not fitted to the tables as they are. Returns whether it did.
-    fn seal_active_config(&mut self, writer: &mut Writer) -> bool {
-        let Configs { active: Some(active), pending: None, .. } = &writer.state().configs else {
-            return false;
-        };
-        if writer.state().identity.recorded.awaits_config()
-            || self.checked_for_seals.replace(active.version) == Some(active.version)
-        {
-            return false;
-        }
-        let plan = self.seal(writer, unfitted(active).fitted(self.fit_for_active(active)));
-        if (plan.seals(), &plan.fit()) == (&active.seals, &active.fit) {
-            return false;
-        }
-        if self.obstacle_to_sealing(writer.state(), &plan).is_some() {
-            self.is_sealing_put_off = true;
-            return false;
-        }
-        let config = active.config.clone();
-        let mut renamed = standby::make_way_for(writer, &self.rules, &plan);
-        renamed.extend(upgrade::definitions_to_try(writer, &self.rules, &plan));
-        let current = writer.state().layout_in_use();
-        let (version, new) =
-            writer.state_mut().configs.propose(&config, (&plan, &current), &renamed, &mut self.rng);
-        self.start_copies(writer, &plan, version, &new);
-        true
-    }
-
-    /// Why a definition that the `sealed` plan would replace is held, if that is for a lost table. Its successor would have lost
-    /// nothing, and so be served without that table's rows.
-    fn obstacle_to_sealing(&self, state: &State, sealed: &Plan) -> Option<String> {
-        let is_kept = |fingerprint| sealed.definitions().iter().any(|it| it.fingerprint == fingerprint);
-        let active = self.rules.active_plan()?.definitions().iter().enumerate();
-        active
-            .filter(|(_, it)| !is_kept(it.fingerprint))
-            .find_map(|(nth, _)| {
-                let id = self.rules.active_target(nth)?.id;
-                state.sources.iter().find_map(|it| it.schema.hold_for_lost_table(id))
-            })
-            .map(Into::into)
     }
 
     /// Switches to the pending config. Every table that it reads must be complete, or postponed.
@@ -623,11 +556,6 @@ impl Deploys {
         }
         writer.use_rules(&self.of_sources.rules);
     }
-}
-
-fn unfitted(catalog: &Catalog) -> Plan {
-    let plan = Plan::compile_unsealed(&Catalog { fit: Fit::default(), ..catalog.clone() });
-    plan.expect("the configs have compiled in this process")
 }
 
 /// Empty disks have lost which sources were waiting for a deploy, along with the config that they did not fit.

@@ -97,8 +97,7 @@ pub fn definitions_to_try(writer: &Writer, rules: &Rules, refitted: &Plan) -> Ve
 /// Marks for repair the tables of each kept definition whose rows the pending config may write otherwise, and returns them.
 /// Their readers are held meanwhile, and so go from the old config to the new at one checkpoint.
 pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
-    let (tables, mut repaired) = (tracked_tables(writer.state()), Vec::new());
-    let configs = &writer.state().configs;
+    let (configs, mut repaired) = (&writer.state().configs, Vec::new());
     if configs.active.as_ref().map(|it| &it.config) != configs.pending.as_ref().map(|it| &it.config) {
         for (id, table) in writer.state_mut().tables_mut().filter(|(_, it)| it.evolution.has_synced_keys) {
             table.evolution.has_synced_keys = false;
@@ -107,7 +106,18 @@ pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
         }
     }
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return repaired };
-    for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
+    repaired.extend(repair_rewritten(writer, rules.kept_definitions(), [active, pending]));
+    repaired
+}
+
+/// Marks for repair the tables of those `definitions` that the next plan may write otherwise than the earlier one, and returns them.
+pub fn repair_rewritten<'d>(
+    writer: &mut Writer,
+    definitions: impl Iterator<Item = &'d Definition>,
+    [earlier, next]: [&Plan; 2],
+) -> Vec<TableId> {
+    let (tables, mut repaired) = (tracked_tables(writer.state()), Vec::new());
+    for definition in definitions.filter(|it| next.may_write_otherwise(earlier, it, &tables)) {
         for (id, table) in writer.state_mut().tables_mut().filter(|(_, it)| reads(definition, it.names())) {
             table.require(CopyReason::Repair, "the new sync config may write its rows otherwise");
             repaired.push(id);

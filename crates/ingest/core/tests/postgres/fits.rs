@@ -37,20 +37,25 @@ async fn a_table_that_is_created_after_the_deploy_gets_the_fit_that_it_would_hav
         .unwrap();
 }
 
-/// The pending deploy keeps the refit from beginning.
 #[tokio::test]
 async fn no_checkpoint_serves_a_new_table_before_the_config_is_fitted_to_it() {
     let query = "SELECT id FROM docs WHERE acl ->> 'level' = auth.parameter('level')";
-    let rig = Rig::start_unsealed("", &streams(&[query])).await;
-    rig.at_every_checkpoint(|published| {
-        let is_fitted = published.catalog.as_ref().is_some_and(|it| it.fit.has_text_members);
-        assert!(is_fitted || published.served("s0").next().is_none(), "the level true is filed under 1");
-    });
-    rig.insist(Request::DeployBeforeMigration { config: streams(&[query, "SELECT id FROM later"]) }).await;
-    rig.sql(r#"CREATE TABLE docs (id int PRIMARY KEY, acl jsonb); INSERT INTO docs VALUES (1, '{"level": true}')"#);
-    rig.until("the copy", async || rig.disks.model.lock().published.served("s0").next().map(drop)).await;
-    rig.has_problem("is new or has other types").await;
-    rig.deploy(&streams(&[query])).await;
-    assert_eq!(Vec::from_iter(rig.shown("docs").await.into_keys()), ["1"]);
-    rig.status_until("no problem", |it| it.problems.is_empty()).await;
+    for has_stuck_deploy in [false, true] {
+        let rig = Rig::start_unsealed("CREATE TABLE other (id int PRIMARY KEY)", &streams(&[query])).await;
+        rig.at_every_checkpoint(|published| {
+            assert!(
+                published.served("s0").all(|it| it.0 == r#"["true"]"#),
+                "the level true is filed under 1"
+            );
+        });
+        if has_stuck_deploy {
+            rig.insist(Request::DeployBeforeMigration {
+                config: streams(&[query, "SELECT id, later FROM other"]),
+            })
+            .await;
+            rig.has_problem("later").await;
+        }
+        rig.sql(r#"CREATE TABLE docs (id int PRIMARY KEY, acl jsonb); INSERT INTO docs VALUES (1, '{"level": true}')"#);
+        assert_eq!(Vec::from_iter(rig.shown("docs").await.into_keys()), ["1"]);
+    }
 }
