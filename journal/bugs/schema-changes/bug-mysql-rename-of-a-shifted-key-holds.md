@@ -2,9 +2,11 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Fix.** On MySQL a key's columns are followed by their order in the index, which no move of a column changes. A description now lists every unique index, and a rule fits while its columns are any of them. That also ends a sibling: on a table with no primary key, `ADD UNIQUE` could make another index the key, and so hold the query.
+**Fix.** On MySQL a key's columns are paired by their order among the columns that have kept their names, so a new column before them does not matter. A description now lists every unique index, and a rule fits while its columns are any of them. That also ends a sibling: on a table with no primary key, `ADD UNIQUE` could make another index the key, and so hold the query.
 
-**Cost.** One statement that drops a column of the key and adds a new column in its place passes for a rename.
+**A wrong first fix** paired the names that had gone with the new ones, in the index's order. A tester showed that chained renames then swapped rows' ids, and that a new key passed for a renamed one. Now a renamed column must keep its kind of type and its place, and several must also keep their order in the index. Anything else is held.
+
+**What is left.** A new column of the same type in a dropped key's place passes for a rename, and a swap of two key columns' names passes for a move. The binlog's DDL would tell, but a description can be ahead of the stream.
 
 **Tests.** MySQL's `keys::`.
 

@@ -42,3 +42,5 @@ The design above kept a rule only while an active query read that very name. A t
 The state is written often, so a wildcard is stored as one rule and its exceptions, with names hashed.
 
 A config that returns may meet a `*` in service that goes by `id`. One table cannot have two rules, so the stored rule takes over at the switch, under a repair. That is the only case in which a served rule changes.
+
+A tester found three holes in the first version of this. A stored `id` never took over from a served key, so a rollback of a rollback gave other ids. Two tables that replaced one both took its key, and clashed. And a partition's own order of columns was not stored with the config.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bucketsync_testkit::{Cluster, MySql};
+use bucketsync_testkit::{Cluster, MySql, Source};
 
-use crate::support::{BINARY, Device, assert_has};
+use crate::support::{BINARY, Device, assert_has, await_problem};
 
 const RULES: &str = "bucket_definitions: { all: { data: [SELECT * FROM jobs] } }";
 
@@ -44,7 +44,8 @@ async fn assert_keeps_ids(key: &str, migrations: &[&str]) {
 async fn ids_outlast_one_statement_that_renames_and_moves_the_keys_columns_on_mysql() {
     let migrations = [
         "ALTER TABLE jobs ADD z int FIRST, RENAME COLUMN n TO m",
-        "ALTER TABLE jobs CHANGE m b int FIRST, CHANGE org a int AFTER step",
+        "ALTER TABLE jobs RENAME COLUMN org TO m, RENAME COLUMN m TO b",
+        "ALTER TABLE jobs MODIFY b int FIRST",
     ];
     assert_keeps_ids("PRIMARY KEY (n, org)", &migrations).await;
 }
@@ -60,4 +61,51 @@ async fn ids_outlast_another_unique_index_on_mysql() {
         "ALTER TABLE jobs ADD id int AUTO_INCREMENT PRIMARY KEY",
     ];
     assert_keeps_ids("UNIQUE pair (org, n)", &migrations).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_key_that_may_be_of_other_columns_holds_its_readers_on_mysql() {
+    for (key, migration) in [
+        ("n", "DROP n, ADD id int AUTO_INCREMENT PRIMARY KEY"),
+        ("org, n", "RENAME COLUMN org TO p, RENAME COLUMN n TO q, DROP PRIMARY KEY, ADD PRIMARY KEY (q, p)"),
+    ] {
+        let mysql = MySql::start().unwrap();
+        let table = format!("CREATE TABLE jobs (org int, n int, step int, PRIMARY KEY ({key}))");
+        mysql.sql(&format!("{table}; INSERT INTO jobs VALUES (1, 2, 0)")).unwrap();
+        let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
+        mysql.sql(&format!("ALTER TABLE jobs {migration}")).unwrap();
+        await_problem(&cluster, "which is not the key of").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_shard_is_held_while_its_collation_is_not_the_others_on_mysql() {
+    let shards = [(); 2].map(|()| MySql::start().unwrap());
+    for (shard, id) in shards.iter().zip(1..) {
+        let table = "CREATE TABLE jobs (id int PRIMARY KEY, owner varchar(9) COLLATE utf8mb4_bin)";
+        shard.sql(&format!("{table}; INSERT INTO jobs VALUES ({id}, 'Ada')")).unwrap();
+    }
+    let rules = "{config: {edition: 3}, streams: {s: {auto_subscribe: true, query: SELECT * FROM jobs WHERE owner = auth.user_id()}}}";
+    let mut second = shards[1].connection();
+    second["id"] = "second".into();
+    let builder = Cluster::builder(BINARY, &shards[0], rules).voters(1);
+    let builder =
+        builder.configure(|it| it["replication"]["connections"].as_array_mut().unwrap().push(second));
+    let (cluster, mut device) = (builder.start().await.unwrap(), Device::new());
+    let migrate = |nth: usize| {
+        shards[nth].sql("ALTER TABLE jobs MODIFY owner varchar(9) COLLATE utf8mb4_0900_ai_ci").unwrap()
+    };
+    device.next_checkpoint(&cluster).await;
+    migrate(0);
+    await_problem(&cluster, "in source `second`, a column of").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    migrate(1);
+    let follow = async {
+        while device.rows().len() < 2 {
+            device.next_checkpoint(&cluster).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), follow).await.unwrap();
 }

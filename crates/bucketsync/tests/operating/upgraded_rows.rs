@@ -102,6 +102,12 @@ async fn partitions_keep_the_ids_of_release_0_5_0_where_those_cannot_clash() {
     let ids = site.ids();
     assert_eq!(ids["a"], r#"["1",2] [1,"2"]"#);
 
+    let other = "bucket_definitions: {all: {data: [SELECT n AS id FROM a]}}";
+    site.0.node(0).deploy(other).await.unwrap();
+    site.0.node(0).admin(&["rollback"]).await.unwrap();
+    site.sync().await;
+    assert_eq!(site.ids(), ids);
+
     // The source's record has each partition's own order.
     let node = site.0.node(0);
     let record = "SELECT 1 FROM pg_largeobject_metadata WHERE encode(lo_get(oid), 'escape') ~ 'id_rules'";

@@ -123,27 +123,21 @@ pub fn review(
     let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
     let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
     let is_config_lost = writer.state().identity.recorded.awaits_config();
-    let has_outgrown_fit = fits::is_outgrown(rules, schema);
+    let needs = &fits::Needs::of(rules, schema);
     let source = writer.source_mut();
-    let review = Review {
-        rules,
-        schema,
-        others: &others,
-        ids_of_shards,
-        is_config_lost,
-        has_outgrown_fit,
-        database,
-        judge,
-    };
+    let review =
+        Review { rules, schema, others: &others, ids_of_shards, is_config_lost, needs, database, judge };
     let outcome = review.apply(&mut source.schema, &mut source.tables)?;
     // A new type here can raise or end a fault in a query that ties these tables to another source's.
     if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {
         writer.intakes.iter_mut().for_each(Intake::await_review);
     }
     // Its keys may no longer match another source's, though no bucket has changed.
-    if writer.source().tables.values().any(|it| {
-        it.evolution.faulty_readers.iter().any(|&id| rules.target(id).is_some_and(|it| it.is_active))
-    }) {
+    if !needs.collated.is_empty()
+        || writer.source().tables.values().any(|it| {
+            it.evolution.faulty_readers.iter().any(|&id| rules.target(id).is_some_and(|it| it.is_active))
+        })
+    {
         let id = writer.id;
         writer.hold_whole(id);
     }

@@ -1,4 +1,4 @@
-//! Holds the readers of a table that the active config has yet to be [fitted](bucketsync_model::Fit) to.
+//! Holds the readers of a table that the active config has yet to be [fitted](Fit) to.
 //!
 //! A new table, or a column's new type, can change what a comparison means. The leader then deploys the config again with another fit.
 //! Under the old one a grant could give other rows, and a denial could miss.
@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use bucketsync_model::Fit;
 use bucketsync_row_index::TableId;
 
 use super::tables::Tables;
@@ -13,12 +14,43 @@ use super::{SchemaState, SourceSchema};
 use crate::rows::rules::Rules;
 use crate::table::SyncedTable;
 
-/// Whether one source's tables need more than the active config's fit.
-pub fn is_outgrown(rules: &Rules, schema: &SourceSchema) -> bool {
-    let Some((active, unfitted)) = rules.active_plan().zip(rules.unfitted_active_plan()) else {
-        return false;
-    };
-    schema.best_fit(unfitted).with(&active.fit()) != active.fit()
+/// What one source's tables need, and the active config's fit lacks.
+#[derive(Default)]
+pub struct Needs {
+    /// Whether they need another way of comparing.
+    has_others: bool,
+    /// The tables, by their names in the config, with a column whose collation is not the fit's. Shards that differ cannot all be fitted.
+    pub collated: Vec<String>,
+}
+
+impl Needs {
+    pub fn of(rules: &Rules, schema: &SourceSchema) -> Self {
+        let Some((active, unfitted)) = rules.active_plan().zip(rules.unfitted_active_plan()) else {
+            return Self::default();
+        };
+        let (fit, needed) = (active.fit(), schema.best_fit(unfitted));
+        let collated = needed.collations.iter().filter(|(table, columns)| {
+            columns
+                .iter()
+                .any(|(name, it)| fit.collations.get(*table).and_then(|it| it.get(name)) != Some(it))
+        });
+        let collated = collated.map(|it| it.0.clone()).collect();
+        Self { collated, has_others: Fit { collations: Default::default(), ..needed }.with(&fit) != fit }
+    }
+
+    fn hold_collated(&self, state: &mut SchemaState, rules: &Rules) {
+        for (definition, target) in
+            rules.definitions().filter(|it| it.1.is_active && !self.collated.is_empty())
+        {
+            if let Some(table) = definition.tables.iter().find(|it| self.collated.contains(&it.to_string())) {
+                let why = format!(
+                    "a column of {table} has another collation than the sync config was deployed for. That ends by itself, unless shards \
+                     differ. Fix: give the column one collation on every shard"
+                );
+                state.hold(target.id, why, []);
+            }
+        }
+    }
 }
 
 /// The columns and types of the tables, before they are described again.
@@ -30,13 +62,9 @@ impl Shapes {
     }
 
     /// A table that is as it was is served as before, as when only an upgrade has brought the need.
-    pub fn hold_unfitted(
-        &self,
-        state: &mut SchemaState,
-        tables: &mut Tables,
-        rules: &Rules,
-        is_outgrown: bool,
-    ) {
+    pub fn hold_unfitted(&self, state: &mut SchemaState, tables: &mut Tables, rules: &Rules, needs: &Needs) {
+        needs.hold_collated(state, rules);
+        let is_outgrown = needs.has_others;
         let changed =
             tables.iter().filter(|(id, it)| it.evolution.awaits_fit || self.0.get(id) != Some(&shape(it)));
         let changed = Vec::from_iter(changed.map(|(id, _)| *id));
@@ -55,7 +83,7 @@ impl Shapes {
     }
 }
 
-/// On MySQL only the revision covers a column's collation. Its last word changes with the release.
+/// The last word of a revision changes with the release.
 fn shape(table: &SyncedTable) -> u64 {
     foldhash::fast::FixedState::default().hash_one(table.description.as_ref().map(|table| {
         (

@@ -11,7 +11,7 @@ use bucketsync_row_index::TableId;
 use bucketsync_source_api::{Absence, ObjectId, TableName};
 use itertools::Itertools;
 
-use super::fits::Shapes;
+use super::fits::{Needs, Shapes};
 use super::ids::{IdReview, Known, Misfit, ShardsRules};
 use super::names::{Subject, Unresolved, unresolved};
 use super::served::followed_names;
@@ -34,7 +34,7 @@ pub struct Review<'a> {
     pub ids_of_shards: &'a ShardsRules,
     /// Whether tablets have their rows by a later config than the active one.
     pub is_config_lost: bool,
-    pub has_outgrown_fit: bool,
+    pub needs: &'a Needs,
     pub database: Database,
     pub judge: &'a dyn Judge,
 }
@@ -165,7 +165,7 @@ impl Review<'_> {
         outcome.outdated.extend(ids.affected);
         outcome.missing_tables.extend(ids.problems);
         self.hold_faulty_definitions(state, tables, ids.misfits, &mut outcome);
-        shapes.hold_unfitted(state, tables, rules, self.has_outgrown_fit);
+        shapes.hold_unfitted(state, tables, rules, self.needs);
         self.judge.finish(state, tables);
         self.check_earlier_meanings(tables, &mut outcome);
         drop_former_readers(state, tables, fed);

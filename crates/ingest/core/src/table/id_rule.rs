@@ -43,23 +43,13 @@ impl IdRule {
             && (self.is_column() || Self::keys_of(table).any(|key| self.has_columns_of(&key)))
     }
 
-    /// This rule under the names that its columns have now, if one of the `keys` differs from its `former` key only in names that have gone
-    /// and names that are new. Those are paired in order.
-    pub fn renamed_in(
-        &self,
-        table: &Table,
-        former: &[String],
-        keys: impl IntoIterator<Item = Self>,
-        is_new: impl Fn(&str) -> bool,
-    ) -> Self {
-        let gone = Vec::from_iter(former.iter().filter(|it| table.number_of(it).is_none()));
-        let renamed = keys.into_iter().find_map(|key| {
-            let new = Vec::from_iter(key.0.iter().filter(|it| !former.contains(it)));
-            let present = |name| gone.iter().position(|it| *it == name).map_or(name, |nth| new[nth]).clone();
-            (key.0.len() == former.len() && new.len() == gone.len() && new.iter().all(|it| is_new(it)))
-                .then(|| Self(self.0.iter().map(present).collect()))
-        });
-        renamed.unwrap_or_else(|| self.clone())
+    /// The table's key in this rule's order, if it differs from the rule only where names have gone. Those are paired in order.
+    pub fn as_key_of(&self, table: &Table) -> Option<Self> {
+        let key = Self::key_of(table).filter(|it| it.0.len() == self.0.len())?;
+        let mut new = key.0.iter().filter(|it| !self.0.contains(it));
+        let present =
+            self.0.iter().map(|it| if table.number_of(it).is_some() { Some(it) } else { new.next() });
+        present.map(Option::<&String>::cloned).collect::<Option<_>>().map(Self)
     }
 
     /// Whether two rows could get one id from two orders of the same columns. A number is never spelt as text is, nor other text as a UUID.

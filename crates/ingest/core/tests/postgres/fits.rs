@@ -53,7 +53,8 @@ async fn no_checkpoint_serves_a_new_table_before_the_config_is_fitted_to_it() {
                 config: streams(&[query, "SELECT id, later FROM other"]),
             })
             .await;
-            rig.has_problem("later").await;
+            rig.status_until("the obstacle", |it| it.deploy.as_ref().is_some_and(|it| it.error.is_some()))
+                .await;
         }
         rig.sql(r#"CREATE TABLE docs (id int PRIMARY KEY, acl jsonb); INSERT INTO docs VALUES (1, '{"level": true}')"#);
         assert_eq!(Vec::from_iter(rig.shown("docs").await.into_keys()), ["1"]);

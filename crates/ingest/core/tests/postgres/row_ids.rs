@@ -216,3 +216,26 @@ async fn a_table_that_a_deploy_moves_to_another_source_keeps_its_ids() {
     rigs[0].deploy(&streams(&["SELECT * FROM stock"])).await;
     assert_eq!(ids(&rigs[0], "stock").await, "[1,2] [2,1]");
 }
+
+#[tokio::test]
+async fn a_rollback_of_a_rollback_brings_back_the_column_id() {
+    let rig = with_a_late_id().await;
+    rig.deploy(&streams(&["SELECT *, id FROM stock"])).await;
+    rig.deploy(&streams(&["SELECT * FROM stock WHERE part > 0"])).await;
+    for (version, wanted) in [(1, "[1,2] [2,1]"), (3, "a")] {
+        roll_back(&rig, version).await;
+        assert_eq!(ids(&rig, "stock").await, wanted);
+    }
+}
+
+#[tokio::test]
+async fn two_tables_that_replace_one_go_by_their_own_ids() {
+    let rig = with_a_late_id().await;
+    for name in ["a", "b"] {
+        rig.sql(&format!(
+            "CREATE TABLE {name} (LIKE stock INCLUDING ALL); INSERT INTO {name} VALUES (1, 2, '', '{name}')"
+        ));
+    }
+    rig.deploy(&streams(&["SELECT * FROM a AS stock", "SELECT * FROM b AS stock"])).await;
+    assert_eq!(ids(&rig, "stock").await, "a b");
+}

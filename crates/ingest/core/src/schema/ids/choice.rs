@@ -16,7 +16,7 @@ use bucketsync_source_api::TableName;
 use itertools::Itertools;
 
 use super::memory::{IdMemory, IdRules};
-use super::{IdReview, Known, starred, unpinned};
+use super::{IdReview, Known, Reader, starred, unpinned};
 use crate::schema::tables::Tables;
 use crate::table::{Description, Evolution, IdRule};
 
@@ -26,7 +26,7 @@ type Member<'t> = (&'t Description, &'t Evolution);
 #[derive(Default)]
 pub(super) struct Choice {
     pub by_name: BTreeMap<TableName, IdRule>,
-    odd_members: BTreeMap<(TableName, TableName), IdRule>,
+    pub odd_members: BTreeMap<(TableName, TableName), IdRule>,
 }
 
 impl Choice {
@@ -71,9 +71,15 @@ impl<'a> Chooser<'a> {
             self.review.readers(member.0).map(|(name, _)| name).unique().map(move |name| (name, member))
         });
         let mut choice = Choice::default();
-        for (name, members) in named.into_group_map() {
+        let named = named.into_group_map();
+        let sharing = named.keys().counts_by(|name| self.client_table(name));
+        for (&name, members) in &named {
             let held = Vec::from_iter(members.iter().map(|it| self.held_by_tablets(name, it)));
-            let Some(rule) = self.of_name(name, &members, &held) else { continue };
+            let is_alone = sharing[&self.client_table(name)] == 1;
+            let Some(rule) = self.of_name(name, members, &held, is_alone) else { continue };
+            let held = Vec::from_iter(
+                members.iter().zip(held).map(|(it, held)| held.or_else(|| self.former_order(name, it))),
+            );
             // Release 0.5.0 went by each table's own order of columns. That order stays if no other table can make the same id.
             let orders = Vec::from_iter(held.iter().flatten().copied().chain([&rule]).unique());
             for ((table, _), own) in members.iter().zip(held) {
@@ -87,6 +93,22 @@ impl<'a> Chooser<'a> {
             choice.by_name.insert(name.clone(), rule);
         }
         choice
+    }
+
+    /// Where the rows that are read under a name go: in which config, to which table of the client, and whether to users of their own.
+    fn client_table<'n>(
+        &'n self,
+        name: &'n TableName,
+    ) -> Option<(*const Plan, &'n str, Option<&'n TableName>)> {
+        let Reader { plan, query, .. } = self.review.reader_of(name)?;
+        Some((*plan, query.alias.unwrap_or(&name.name), query.is_divided_by_name.then_some(name)))
+    }
+
+    /// The rule that a table had apart from its relatives, when this config last served it or under another name.
+    fn former_order<'t>(&'t self, name: &TableName, (table, evolution): &Member<'t>) -> Option<&'t IdRule> {
+        let stored =
+            self.review.reader_of(name).and_then(|it| self.of_plan(it.plan)?.of_member(name, &table.name));
+        stored.or_else(|| evolution.id_rules.iter().find(|it| self.review.is_served(&it.0)).map(|it| &it.1))
     }
 
     fn held_by_tablets<'t>(
@@ -105,7 +127,14 @@ impl<'a> Chooser<'a> {
         .or_else(|| self.known.recorded.of_member(name, &table.name))
     }
 
-    fn of_name(&self, name: &TableName, members: &[Member], held: &[Option<&IdRule>]) -> Option<IdRule> {
+    /// A name takes over the rule of other rows only if it `is_alone` in its table of the client. Keys could clash there otherwise.
+    fn of_name(
+        &self,
+        name: &TableName,
+        members: &[Member],
+        held: &[Option<&IdRule>],
+        is_alone: bool,
+    ) -> Option<IdRule> {
         let fits = |rule: &IdRule| members.iter().all(|(table, _)| rule.fits(table, name));
         let ancestors = members.iter().map(|(table, _)| IdRule(table.key_of_ancestor(name).to_vec()));
         let recorded = self.known.recorded.get(&name.schema, &name.name);
@@ -116,10 +145,18 @@ impl<'a> Chooser<'a> {
             Err(None) => recorded.cloned(),
             Err(Some(_)) => ancestors.clone().find(|it| held.clone().contains(it)).or(held.next().cloned()),
         };
-        let stored = self.stored_for(name, members[0].0).filter(fits);
-        let own = match served {
-            Some(served) => stored.filter(|_| self.is_returning && served.is_column()).or(Some(served)),
-            None => stored.or_else(|| self.replaced_by(name, members).into_iter().find(fits)),
+        let stored = self.stored_for(name, members[0].0).filter(|it| fits(&it.0));
+        let own = match (served, stored) {
+            // That most of a wildcard's tables went by `id` says nothing of one that has come since.
+            (Some(served), Some((stored, is_its_own)))
+                if self.is_returning
+                    && served.is_column() != stored.is_column()
+                    && (is_its_own || served.is_column()) =>
+            {
+                Some(stored)
+            }
+            (Some(rule), _) | (None, Some((rule, _))) => Some(rule),
+            (None, None) => self.replaced_by(name, members).into_iter().find(|it| is_alone && fits(it)),
         };
         Some(match (own, self.known.shards.of_tables.get(name)) {
             (Some(own), Some((theirs, true)))
@@ -137,14 +174,17 @@ impl<'a> Chooser<'a> {
         })
     }
 
-    /// The rule that is stored with the first config to read this name.
-    fn stored_for(&self, name: &TableName, table: &Description) -> Option<IdRule> {
+    /// The rule that is stored with the first config to read this name, and whether it is the name's own and not its wildcard's.
+    fn stored_for(&self, name: &TableName, table: &Description) -> Option<(IdRule, bool)> {
         let reader = self.review.reader_of(name)?;
         let stored = self.of_plan(reader.plan)?;
         match stored.get(&name.schema, &name.name) {
             // The key's columns may have been renamed while no query made ids of them.
-            Some(rule) => Some(rule.renamed_in(table, &rule.0, IdRule::key_of(table), |_| true)),
-            None => stored.get(&reader.query.table.schema, &reader.query.table.table).cloned(),
+            Some(rule) => Some((
+                rule.as_key_of(table).filter(|_| !rule.is_column()).unwrap_or_else(|| rule.clone()),
+                true,
+            )),
+            None => Some((stored.get(&reader.query.table.schema, &reader.query.table.table)?.clone(), false)),
         }
     }
 

@@ -78,7 +78,12 @@ impl IdMemory {
     }
 
     /// Notes the rules of the active config: for each table or wildcard that it reads by `*`, those of the names that exist now.
-    pub(super) fn note(&mut self, config: &str, read: &[(&TablePattern, Vec<(&TableName, &IdRule)>)]) {
+    pub(super) fn note(
+        &mut self,
+        config: &str,
+        read: &[(&TablePattern, Vec<(&TableName, &IdRule)>)],
+        odd_members: &BTreeMap<(TableName, TableName), IdRule>,
+    ) {
         if self.is_empty() && read.is_empty() {
             return;
         }
@@ -94,6 +99,9 @@ impl IdMemory {
             let odd = named.iter().filter(|it| Some(it.1) != usual);
             entries.extend(odd.map(|(name, rule)| (hash_of(&[&name.schema, &name.name]), *rule)));
         }
+        let is_read = |name: &TableName| read.iter().any(|it| it.0.matches(&name.schema, &name.name));
+        let odd = odd_members.iter().filter(|((name, _), _)| is_read(name));
+        entries.extend(odd.map(|((name, member), rule)| (member_hash(name, member), rule)));
         let present = read.iter().flat_map(|it| &it.1).map(|(it, _)| hash_of(&[&it.schema, &it.name]));
         let present = BTreeSet::from_iter(present);
         let absent = own.entries().filter(|it| !present.contains(&it.0));

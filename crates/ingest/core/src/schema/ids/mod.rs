@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `choice` | Which rule a table has |
 //! | `memory` | How rules are stored with their configs |
+//! | `renames` | How a rule follows its columns to their new names |
 //! | `clashes` | Where ids that are made of keys would not tell several tables' rows apart |
 //! | `earlier` | Which tables release 0.5.0 may have left with other ids or subkeys |
 
@@ -15,6 +16,7 @@ mod choice;
 mod clashes;
 mod earlier;
 mod memory;
+mod renames;
 
 use std::collections::BTreeMap;
 
@@ -118,7 +120,7 @@ impl<'r> IdReview<'r> {
     pub fn finish(self, tables: &mut Tables, memory: &mut IdMemory, known: &Known) -> Verdict<'r> {
         let mut verdict = Verdict::default();
         for (id, tracked) in tables.iter_mut() {
-            if self.before.get(&id).is_some_and(|before| follow_renames(before, tracked)) {
+            if self.before.get(&id).is_some_and(|before| renames::follow(before, tracked)) {
                 verdict.affected.push(id);
             }
         }
@@ -164,7 +166,7 @@ impl<'r> IdReview<'r> {
                         choice.by_name.iter().filter(|(it, _)| read.matches(&it.schema, &it.name)).collect(),
                     )
                 });
-            memory.note(active.text(), &read.collect_vec());
+            memory.note(active.text(), &read.collect_vec(), &choice.odd_members);
         }
         verdict.affected.extend(earlier::check(tables, self.rules));
         verdict.problems = verdict.problems.into_iter().unique().collect();
@@ -225,32 +227,6 @@ impl<'r> IdReview<'r> {
             }
         }
     }
-}
-
-/// A column of the key keeps its place in the ids under a new name. Returns whether one has got a new name.
-fn follow_renames(before: &Table, tracked: &mut SyncedTable) -> bool {
-    let Some(table) = tracked.description.as_ref().filter(|it| it.id == before.id) else { return false };
-    let mut has_changed = false;
-    for (name, rule) in tracked.evolution.id_rules.iter_mut().filter(|it| !it.1.is_column()) {
-        let followed = if table.has_shifting_numbers {
-            let Some(key) = IdRule::keys_of(before).find(|it| it.has_columns_of(rule)) else { continue };
-            // A description of release 0.5.0 lacks the order of the index.
-            let keys = IdRule::keys_of(table).filter(|_| !before.unique_keys.is_empty());
-            rule.renamed_in(table, &key.0, keys.chain(IdRule::key_of(table)), |it| {
-                before.number_of(it).is_none()
-            })
-        } else {
-            let present = |name: &String| {
-                let now = table.columns.iter().find(|it| before.number_of(name) == Some(it.number));
-                now.map_or(name, |it| &it.name).clone()
-            };
-            IdRule(rule.0.iter().map(present).collect())
-        };
-        if followed != *rule && (followed.fits(table, name) || !rule.fits(table, name)) {
-            (*rule, has_changed) = (followed, true);
-        }
-    }
-    has_changed
 }
 
 /// The rules by which tablets know rows.
