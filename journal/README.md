@@ -648,6 +648,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [After a restore to before a shard's removal and a deploy, `deploy` and `sources remove` each waited for the other](bugs/several-sources/bug-deploy-and-removal-waited-for-each-other.md) | Fixed | 0.5.1 |
 | [A grant whose times had changed still waited for a dead shard after it was revoked](bugs/several-sources/bug-a-retimed-grant-waited-after-its-revocation.md) | Open | |
 | [`teardown --config` could drop the slots of shards that were still in use](bugs/several-sources/bug-teardown-by-file-dropped-live-shards-slots.md) | Fixed | 0.5.1 |
+| [Every MySQL shard was matched by the first shard's collation](bugs/several-sources/bug-shards-took-the-first-shards-collation.md) | Fixed | 0.5.1 |
 
 ### Schema changes: bugs
 
@@ -1178,3 +1179,4 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [What came of the testers' leads on several sources and bulk jobs](bugs/reviews/leads-on-sources-and-bulk-jobs.md) | See the entry | |
 | [The leads on queries that the testers of 0.5.0 left](bugs/reviews/leads-on-queries-of-0-5-0.md) | See the entry | |
 | [Where 0.5.0's messages, pages and manual misled a new team](bugs/reviews/where-0-5-0-misled-a-new-team.md) | See the entry | |
+| [Leads on upgrades](bugs/reviews/leads-on-upgrades.md) | See the entry | |
