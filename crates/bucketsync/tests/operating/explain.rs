@@ -376,7 +376,7 @@ async fn an_offline_device_is_named_however_often_another_reconnects() {
 }
 
 #[tokio::test]
-async fn it_takes_a_table_as_a_query_spells_it() {
+async fn it_takes_a_table_as_a_query_spells_it_and_cites_that_tables_query() {
     let postgres = postgres();
     postgres.sql(r#"CREATE TABLE "Audit" (id int PRIMARY KEY, crew text); INSERT INTO "Audit" VALUES (1, 'north')"#).unwrap();
     let mine = "crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())";
@@ -387,7 +387,11 @@ async fn it_takes_a_table_as_a_query_spells_it() {
     let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
     let question = |user, table| ["explain", "--user", user, "--table", table, "--key", "1"];
     for table in ["Audit", r#""Audit""#, r#"PUBLIC."Audit""#] {
-        assert_has(&cluster.node(0).admin(&question("ada", table)).await.unwrap(), "The user gets the row");
+        assert_has(
+            &cluster.node(0).admin(&question("ada", table)).await.unwrap(),
+            r#"line 7: SELECT * FROM "Audit""#,
+        );
     }
+    assert_has(&cluster.node(0).admin(&question("nobody", "Audit")).await.unwrap(), "`all`, line 7:");
     assert_has(&refused(cluster.node(0), &question("ada", "audit")).await, "did you mean public.Audit?");
 }

@@ -156,8 +156,10 @@ impl Querier {
         for (name, stream) in &plan.streams {
             let active = self.active(plan).find(|active| active.name == name);
             for grant in stream.grants.iter().filter(is_for_it) {
-                let mut deny =
-                    |why: &str| denials.insert(format!("`{name}`, line {}: {why}", grant.origin.line));
+                let mut deny = |why: &str| {
+                    denials
+                        .insert(format!("`{name}`, line {}: {why}", grant.origin.for_table(row.table).line))
+                };
                 match &active {
                     None => _ = deny("the tablet does not subscribe to it"),
                     Some(it) if it.instances().next().is_none() => {

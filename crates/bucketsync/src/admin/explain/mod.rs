@@ -167,9 +167,11 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
         };
         if !facts.denials.is_empty() || !joined.is_empty() {
             let buckets = row.buckets.iter().map(|held| held.bucket.clone()).collect();
+            let (schema, name) = row.schema_and_name();
+            let table = (schema.into(), name.into());
             facts.near_misses = match ask_ingest(
                 &node,
-                Request::ExplainDenial(DenialRequest { askers, buckets, joined }.into()),
+                Request::ExplainDenial(DenialRequest { askers, buckets, joined, table }.into()),
             )
             .await
             {
@@ -253,14 +255,18 @@ fn read_user(
         real => (Basis::Connections, real),
     };
 
+    let held: BTreeSet<_> = row.iter().flat_map(|row| &row.buckets).map(|held| &*held.bucket).collect();
     let (mut grants, mut limit_notes) = (BTreeMap::new(), BTreeSet::new());
     for asker in &askers {
         limit_notes.extend(node.hub.limit_notes(asker)?);
         for bucketsync_stream::Grant { bucket, why } in node.hub.explain(asker, OpId::MAX)? {
+            let why = match row.filter(|_| held.contains(&*bucket)) {
+                Some(row) => why.for_table(row.schema_and_name()),
+                None => why,
+            };
             grants.entry((bucket, why.line)).or_insert(why);
         }
     }
-    let held: BTreeSet<_> = row.iter().flat_map(|row| &row.buckets).map(|held| &*held.bucket).collect();
     let gather = |row: &RowReport| {
         let through =
             grants.keys().map(|(bucket, _)| bucket).find(|bucket| held.contains(&***bucket)).cloned();

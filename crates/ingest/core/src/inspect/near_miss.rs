@@ -35,6 +35,9 @@ pub struct DenialRequest {
     /// Nor any bucket that these lead to.
     #[serde(default)]
     pub joined: Vec<Unplaced>,
+    /// The schema and the name of the row's table.
+    #[serde(default)]
+    pub table: (String, String),
 }
 
 /// A way in which a query would give the user one of the buckets.
@@ -273,7 +276,9 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn describe(&self, Explanation { stream, line, lookups, .. }: Explanation) -> NearMiss {
+    fn describe(&self, why: Explanation) -> NearMiss {
+        let (schema, table) = &self.request.table;
+        let Explanation { stream, line, lookups, .. } = why.for_table((schema, table));
         let why = |LookupRow { definition, key, row }| self.known[&(definition, key)][&row].clone();
         NearMiss { stream, line, passed_over: lookups.into_iter().filter_map(why).collect() }
     }

@@ -8,10 +8,12 @@ mod joined;
 mod tenants;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use indexmap::{IndexMap, IndexSet};
 
 use self::joined::{Shares, with_deadlines};
+use crate::TablePattern;
 use crate::diagnostic::report::{Checked, Problem, Report};
 use crate::dialect::Revision;
 use crate::expr::{Expr, Function};
@@ -318,7 +320,7 @@ impl<'a> Builder<'a> {
     fn stream(&mut self, with: &NamedQueries, queries: &[Sql], report: &mut Report) -> Vec<Split> {
         let with = [with, &self.config.with];
         check_named_queries(self.config, &with, report);
-        let mut routes: IndexMap<Route, (Origin, bool)> = IndexMap::new();
+        let mut routes: IndexMap<Route, (Vec<(TablePattern, Origin)>, bool)> = IndexMap::new();
         let mut reached: IndexMap<String, (Selection, BTreeSet<usize>)> = IndexMap::new();
         // Where each selection is given last.
         let mut last = BTreeMap::new();
@@ -350,7 +352,9 @@ impl<'a> Builder<'a> {
                             selection.order = order;
                         }
                         last.insert(selection.order, order);
-                        route.or_insert_with(|| (origin(sql, report), false)).1 |= has_merged_keys;
+                        let (alike, has_merged) = route.or_default();
+                        alike.push((selection.table.clone(), origin(sql, report)));
+                        *has_merged |= has_merged_keys;
                     }
                     Ok(())
                 },
@@ -365,7 +369,13 @@ impl<'a> Builder<'a> {
             let kind = [selection.hops.is_empty(), selection.table.tag.tenant_column.is_some()];
             groups.entry((reached_by, kind, apart)).or_default().insert(canonical, selection);
         }
+        let routes = routes
+            .into_iter()
+            .map(|(route, (alike, has_merged))| (route, (Arc::<[_]>::from(alike), has_merged)));
+        let routes: IndexMap<_, _> = routes.collect();
         for ((reached_by, ..), selections) in groups {
+            let TablePattern { schema, table, .. } =
+                selections.values().next().expect("a group has a query").table.clone();
             let reached_by =
                 Vec::from_iter(reached_by.into_iter().filter_map(|index| routes.get_index(index)));
             let last = Vec::from_iter(selections.values().map(|selection| last[&selection.order]));
@@ -373,8 +383,10 @@ impl<'a> Builder<'a> {
             for (query, order) in last.into_iter().enumerate() {
                 self.shared.repeats.displace(definition, query, order);
             }
-            for (route, &(ref origin, has_merged_keys)) in reached_by {
-                let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
+            for (route, &(ref alike, has_merged_keys)) in reached_by {
+                let first = Origin { alike: alike.clone(), ..alike[0].1.clone() };
+                let origin = Origin { alike: alike.clone(), ..first.for_table((&schema, &table)).clone() };
+                let (route, priority) = (route.clone(), self.entry.priority);
                 self.grants.push(Grant {
                     definition,
                     priority,
@@ -481,7 +493,7 @@ impl<'a> Builder<'a> {
 }
 
 fn origin(sql: &Sql, report: &Report) -> Origin {
-    Origin { query: sql.text.clone(), line: report.place(&sql.whole()).line }
+    Origin { query: sql.text.clone(), line: report.place(&sql.whole()).line, alike: Arc::new([]) }
 }
 
 fn reads_the_client(value: &Scalar) -> bool {

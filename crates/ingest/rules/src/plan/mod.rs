@@ -261,7 +261,24 @@ pub struct Grant {
 pub struct Origin {
     pub query: Arc<str>,
     pub line: usize,
+    /// All of a stream's queries that ask the same of the user, each with the table whose rows it gives.
+    pub alike: Arc<[(TablePattern, Origin)]>,
 }
+
+impl Origin {
+    /// The first of the queries that are alike and give rows of this table, or else itself.
+    pub fn for_table(&self, (schema, table): (&str, &str)) -> &Self {
+        self.alike.iter().find(|(it, _)| it.matches(schema, table)).map_or(self, |(_, origin)| origin)
+    }
+}
+
+impl PartialEq for Origin {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.query, self.line) == (&other.query, other.line)
+    }
+}
+
+impl Eq for Origin {}
 
 /// The request's half of a query: nested loops that end in a bucket's parameters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

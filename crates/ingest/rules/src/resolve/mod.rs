@@ -30,7 +30,7 @@ pub(crate) use self::walk::Walk;
 use self::walk::{fresh_start, lookups_of, starts_afresh};
 use crate::expr::Clock;
 use crate::plan::deadlines::looked_up_ends;
-use crate::plan::{Grant, Plan, Route, Step};
+use crate::plan::{Grant, Origin, Plan, Route, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bucket {
@@ -68,6 +68,17 @@ pub struct Explanation {
     pub line: usize,
     /// The lookup rows that led to it, first to last.
     pub lookups: Vec<LookupRow>,
+    #[serde(skip)]
+    origin: Origin,
+}
+
+impl Explanation {
+    /// Cites the query that gives the bucket this table's rows, where several tables share it.
+    #[must_use]
+    pub fn for_table(self, table: (&str, &str)) -> Self {
+        let Origin { query, line, .. } = self.origin.for_table(table);
+        Self { query: query.to_string(), line: *line, ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -475,6 +475,7 @@ impl<'a> Search<'a> {
                     query: walk.grant.origin.query.to_string(),
                     line: walk.grant.origin.line,
                     lookups: derivation(frame),
+                    origin: walk.grant.origin.clone(),
                 });
             }
         }
