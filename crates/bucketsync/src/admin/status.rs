@@ -92,6 +92,11 @@ impl Report {
             _ if node.draining.is_cancelled() => Some("this node is draining".to_owned()),
             readiness => readiness.err().map(|reason| reason.0),
         };
+        let refusal = node.file_refusal.borrow().clone().filter(|_| node.machine.store.catalog().is_none());
+        let not_ready = not_ready.map(|reason| match refusal {
+            Some(why) => format!("{reason}, and {why}"),
+            None => reason,
+        });
         let (lockouts, mut lockout_warnings) = node.server.lockouts();
         lockout_warnings.extend(node.hub.limit_warnings());
         Self {

@@ -174,6 +174,7 @@ pub async fn offer_config(node: &Node) -> Result<()> {
     loop {
         match timeout(LEADER_SEARCH * 2, node.ingest.request(request.clone())).await {
             Ok(Ok(Reply::Deploy(reply))) => {
+                node.file_refusal.send_replace(None);
                 let saved = node.data_dir.set_offered_config(config_hash(&file.text), reply.version);
                 info!(
                     deploying = reply.started,
@@ -183,7 +184,9 @@ pub async fn offer_config(node: &Node) -> Result<()> {
                 return saved.context("cannot write to the data directory");
             }
             Ok(Err(Refusal::Invalid(why))) => {
-                warn!("{} was not deployed: {why}", file.origin);
+                let refusal = format!("{} was not deployed: {why}", file.origin);
+                warn!("{refusal}");
+                node.file_refusal.send_replace(Some(refusal));
                 return Ok(());
             }
             _ => sleep(RETRY_PAUSE).await,

@@ -84,6 +84,8 @@ pub struct Node {
     pub expected_replicas: presence::ExpectedReplicas,
     /// Cancelling it makes the node hand over its work and exit.
     pub draining: CancellationToken,
+    /// Why its sync config file has not been deployed, if that is wrong.
+    pub file_refusal: watch::Sender<Option<String>>,
     /// When it was last told of a `teardown`.
     pub torn_down_at: watch::Sender<Option<Instant>>,
     admin: &'static dyn Admin,

@@ -60,7 +60,7 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let ServeOptions { loaded, reload, data_dir, listen, admin_listen, drain_notice, peering, is_ephemeral } =
         options;
     let Loaded { mut config, notices } = loaded;
-    check_sync_config(&mut config)?;
+    let file_refusal = check_sync_config(&mut config)?;
     settings::auth(&config).check()?;
     settings::refuse_weak_secrets(&config)?;
     settings::auth(&config).secret_warnings().iter().for_each(|warning| warn!("{warning}"));
@@ -80,6 +80,7 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let socket = bind(listen.unwrap_or((Ipv4Addr::UNSPECIFIED, config.port).into()))?;
     let (address, admin_socket) = (socket.local_addr()?, admin_listen.map(bind).transpose()?);
     let node = within(&tablets, || assemble(config, reload, data_dir, address, peering, admin))?;
+    node.file_refusal.send_replace(file_refusal);
     // Only now, since a load balancer tries another node when it is refused, and waits when it is merely queued.
     let listener = within(&tablets, || open(socket))?;
     let admin_listener = within(&control, || admin_socket.map(open).transpose())?;
@@ -112,7 +113,8 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
 }
 
 /// Drops a sync config that does not compile, if the node is to start in spite of it.
-fn check_sync_config(config: &mut Config) -> Result<()> {
+/// Returns why the file is invalid, if the node starts all the same.
+fn check_sync_config(config: &mut Config) -> Result<Option<String>> {
     let compiled =
         config.sync_config.as_ref().map(|file| (file, Plan::compile_for(&file.text, &config.layout())));
     if let Some((file, Err(errors))) = &compiled
@@ -128,14 +130,16 @@ fn check_sync_config(config: &mut Config) -> Result<()> {
         }
         Some((file, Err(errors))) => {
             warn!("{} is invalid, so the active sync config stays: {errors}", file.origin);
+            let refusal = format!("{} is invalid: {errors}", file.origin);
             // It may be the active config, beside a source that awaits a deploy. Empty disks then need it.
             if Plan::widest_layout(&file.text, &config.layout()).is_none() {
                 config.sync_config = None;
             }
+            return Ok(Some(refusal));
         }
         None => {}
     }
-    Ok(())
+    Ok(None)
 }
 
 /// An earlier release took some configs that are now refused. A node has to start in order to hold their definitions.
@@ -223,6 +227,7 @@ fn assemble(
         expected_replicas: Default::default(),
         draining: CancellationToken::new(),
         torn_down_at: Default::default(),
+        file_refusal: Default::default(),
         admin,
         data_dir,
         has_peers,

@@ -92,3 +92,12 @@ async fn a_generated_schema_lacks_what_a_mask_keeps_from_tablets() {
         wait_for("the migration", async || generate().await.filter(|it| it.contains("shown"))).await.unwrap();
     assert!(schema.contains("route") && !schema.contains("hidden"), "{schema}");
 }
+
+#[tokio::test]
+async fn a_node_with_no_config_says_why_its_file_was_not_deployed() {
+    let postgres = postgres();
+    let cluster = Cluster::builder(BINARY, &postgres, &config(&["SELECT * FROM jobs WHERE"])).voters(1);
+    let cluster = cluster.configure(|it| it["sync_config"]["exit_on_error"] = false.into()).build().unwrap();
+    cluster.node(0).start().unwrap();
+    await_report(cluster.node(0), "is invalid: ").await;
+}
