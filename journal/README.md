@@ -1145,6 +1145,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`explain` answered from the connections that it still had](bugs/operating/bug-explain-answered-from-the-connections-that-it-still-had.md) | Fixed | 0.5.1 |
 | [On MySQL, `verify` failed on a large joined table](bugs/operating/bug-mysql-verify-failed-after-a-dropped-read.md) | Fixed | 0.5.1 |
 | [`verify` passed totals that were in the wrong buckets](bugs/operating/bug-verify-passed-wrong-totals-and-joins.md) | Fixed | 0.5.1 |
+| [`explain` cited a query of another table](bugs/operating/bug-explain-cited-another-tables-query.md) | Fixed | 0.5.1 |
+| [`status` did not say why no sync config was active](bugs/operating/bug-status-hid-why-no-config-was-active.md) | Fixed | 0.5.1 |
 
 ### Tests: bugs
 
