@@ -15,4 +15,6 @@ limit has doubled. So a copy of 10 s is served about every three minutes.
 
 **Open.** Each such change still costs a copy. DDL beside a `regclass` column is found in the catalog and not in the stream, so stopping the stream does not protect that copy.
 
-**Test.** `a_copy_that_the_stream_keeps_starting_again_comes_to_go_first`.
+**A wrong guess.** The first test ran only on Postgres. A tester found that MySQL's connector took a logged write for DDL, which fails any copy that is under way. It now knows that `INSERT`, `UPDATE`, `DELETE` and `REPLACE` change only rows.
+
+**Test.** `a_copy_that_the_stream_keeps_starting_again_comes_to_go_first`, `a_table_is_served_although_statements_come_faster_than_its_copy_on_mysql`.

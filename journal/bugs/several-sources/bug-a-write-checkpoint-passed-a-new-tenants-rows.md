@@ -10,6 +10,7 @@
 
 **Cost.** With a query beyond `of_user`, a large tenant's move delays everyone's write checkpoints.
 
-**What is left.** A tenant whose home names no shard stops nobody's write checkpoint. So its rows from before it had any home are confirmed and missing, in buckets that are not named by the tenant alone.
+**A wrong guess.** At first a move that could not go on stopped nobody's write checkpoint, and a tester showed a confirmed row missing from a bucket that was named by its owner. Such a move now has them all refused, with its reason, unless every
+bucket of tenants' rows is named by its tenant alone. So with such a query, one misspelt home stops all uploads.
 
 **Test.** `a_write_checkpoint_beyond_of_user_comes_with_the_rows_of_a_tenant_that_has_just_got_a_home`.

@@ -11,4 +11,6 @@ cannot go round. A leader whose `service.yaml` lacks a source does not reach it,
 
 **Cost.** While a source is down for everyone, each voter connects to every source every 5 s.
 
+**A wrong guess.** At first, reaching more shards was enough. A tester had the leader hand over for a shard while the first source was down, and no successor could begin. A successor must now reach the first source.
+
 **Test.** `the_lead_goes_to_a_voter_that_reaches_a_shard_or_a_directory_which_the_leader_cannot`.

@@ -15,4 +15,6 @@ moves. `erase` waits only for the moves that were open when every source had bee
 
 **Open.** A deploy that adds `tenants` still needs a moment with no move. The nodes are told of no move until it is active, so every tablet would wait for those that are open then.
 
+**A wrong guess.** A table that has left a shard keeps its records until no tenant is moving, and a tester saw `erase` pass over those. It now waits for such a table, and so for a moment with no move.
+
 **Test.** `verify_and_erase_end_while_moves_overlap`.

@@ -11,6 +11,7 @@ mod long_rows;
 mod moves;
 mod random;
 mod recovery;
+mod statements;
 mod steady;
 mod support;
 mod unsafe_settings;

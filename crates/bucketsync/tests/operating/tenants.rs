@@ -702,13 +702,15 @@ sources:"#;
     wait_for("the rows to be passed over", async || try_choose(&cluster, "1", 5).await).await.unwrap();
 
     proxy.distance(Duration::from_millis(300));
-    fleet.directory.sql("INSERT INTO orgs VALUES (8, 'S0', '0')").unwrap();
     fleet.directory.sql("INSERT INTO orgs VALUES (7, 's0', '0')").unwrap();
     wait_for("a write checkpoint", async || try_choose(&cluster, "1", 6).await).await.unwrap();
     let mut connection = device.connect(&node.url()).await.unwrap();
     device.complete(&mut connection).await.unwrap();
     assert!(device.titles("jobs").contains_key("70001"));
 
+    fleet.directory.sql("INSERT INTO orgs VALUES (8, 'S0', '0')").unwrap();
+    await_report(node, "`homes` gives it `S0`").await;
+    assert_eq!(try_choose(&cluster, "1", 7).await, None, "tenant 8 may have a job of this user's");
     let mut homeless = Device::with_token(cluster.token("8"));
     let served = async {
         let mut connection = homeless.connect(&node.url()).await?;

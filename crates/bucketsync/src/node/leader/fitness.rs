@@ -69,7 +69,8 @@ impl Outcome {
     /// `others` are the cluster's sources after the first.
     fn is_better(&self, own: &Self, trial: Trial, others: &BTreeSet<String>) -> bool {
         let does_better = match trial {
-            Trial::ReachSource => self.reach(others) > own.reach(others),
+            // No new leader can begin without the first source.
+            Trial::ReachSource => self.passed && self.reach(others) > own.reach(others),
             Trial::HaveGrants => self.errors.is_some() && self.errors < own.errors,
             // How much a copy needs is not known. The margin keeps the lead from going round among disks that are alike.
             Trial::HaveRoom => self.room > own.room.map(|bytes| bytes.saturating_mul(2)),
@@ -205,12 +206,16 @@ async fn better_voters(node: &Arc<Node>, trial: Trial, sources: &BTreeSet<String
         .collect()
 }
 
-/// Whether this node and those of the `others` that answer all fail to connect to the source with this id, or else the first.
+/// Whether this node and those of the `others` that answer all fail to connect to the first source, or to the other one that has this id.
 pub async fn nobody_reaches_source(node: &Arc<Node>, others: &[String], id: Option<&str>) -> bool {
     let trial = Trial::ReachSource;
     let (own, theirs) =
         tokio::join!(trial.take(node), node.ask_each::<Outcome>(others, Question::Trial(trial), TRIAL_LIMIT));
-    !theirs.iter().flatten().chain([&own]).any(|it| id.map_or(it.passed, |id| it.also_reached.contains(id)))
+    !theirs
+        .iter()
+        .flatten()
+        .chain([&own])
+        .any(|it| it.passed && id.is_none_or(|id| it.also_reached.contains(id)))
 }
 
 /// Keeps handovers apart.
@@ -290,6 +295,28 @@ pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_voter_that_reaches_the_first_source_does_better_by_reaching_more() {
+        let ids = |count: usize| BTreeSet::from_iter((0..count).map(|it| it.to_string()));
+        let outcome = |(passed, count)| Outcome {
+            passed,
+            source: String::new(),
+            is_ready_to_lead: true,
+            errors: None,
+            room: None,
+            also_reached: ids(count),
+        };
+        let pairs = [
+            ((true, 1), (true, 2)),
+            ((false, 2), (true, 0)),
+            ((false, 1), (false, 2)),
+            ((true, 2), (true, 3)),
+        ];
+        let hands_over =
+            pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::ReachSource, &ids(2)));
+        assert_eq!(hands_over, [true, true, false, false]);
+    }
 
     #[test]
     fn a_leader_whose_scratch_file_fails_looks_for_a_voter_with_far_more_room() {

@@ -65,11 +65,10 @@ impl Pipeline {
             while self.advance_move(&tenants, tenant, &mut chunks)? {}
         }
         tenants.shards.iter().for_each(|&id| self.copy_tenants(id));
-        let is_unread = |it: &Move| {
-            matches!(
-                it.stage,
-                Stage::Opened | Stage::Approaching(_) | Stage::Copying(_) | Stage::AwaitingDeploy(_)
-            )
+        let is_unread = |it: &Move| match it.stage {
+            Stage::Opened | Stage::Approaching(_) | Stage::Copying(_) => true,
+            Stage::Stuck(_) | Stage::AwaitingDeploy(_) => !tenants.name_their_buckets,
+            Stage::Clearing(..) | Stage::Closing(..) => false,
         };
         let unread = self.writer.moves.all.iter().filter(|(_, it)| is_unread(it));
         self.writer.moves.oldest_unread =
@@ -252,7 +251,10 @@ impl Pipeline {
             *read_at = read_at.or(is_read.then_some(writer.now.instant));
             *read_at
         });
+        // A table that has left a shard keeps its records for as long as any tenant is moving.
+        let lingers = || writer.state().sources.iter().any(|it| it.tables.values().any(SyncedTable::lingers));
         writer.moves.all.values().any(|it| cutoff.is_none_or(|cutoff| it.opened_at <= cutoff))
+            || cutoff.is_some() && writer.tenants().is_some() && lingers()
     }
 
     fn describe_slow_move(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {

@@ -59,16 +59,15 @@ impl TenantCopies {
         }
     }
 
-    /// Those that have failed least often go first.
+    /// Newcomers have the pause after each failure. Then the others go first, by how seldom they have failed. The pause is common to all,
+    /// since a fault of the source fails them all, and must not bring one attempt for each.
     fn next_batch(&self, waiting: impl Iterator<Item = (TenantId, (String, u64))>, now: Instant) -> Arrivals {
         let times = |tenant: &TenantId| self.failures.get(tenant).map_or(0, |it| it.times);
-        let first = waiting.min_set_by_key(|(tenant, _)| times(tenant));
-        let size =
-            first.first().and_then(|(tenant, _)| TENANTS_AT_ONCE.checked_shr(times(tenant))).unwrap_or(0);
-        // A failure of the source fails them all, and must not bring one attempt for each.
-        let is_due = first.iter().all(|(tenant, _)| !self.failures.contains_key(tenant))
-            || self.failures.values().all(|it| it.not_before <= now);
-        first.into_iter().take(if is_due { size.max(1) } else { 0 }).collect()
+        let is_retry_due = self.failures.values().all(|it| it.not_before <= now);
+        let due = waiting.filter(|(tenant, _)| is_retry_due || times(tenant) == 0);
+        let first = due.min_set_by_key(|(tenant, _)| (times(tenant) == 0, times(tenant)));
+        let size = first.first().and_then(|(tenant, _)| TENANTS_AT_ONCE.checked_shr(times(tenant)));
+        first.into_iter().take(size.unwrap_or(0).max(1)).collect()
     }
 }
 
@@ -159,14 +158,23 @@ mod tests {
     fn a_tenant_whose_copy_always_fails_keeps_no_other_from_being_copied() {
         let (mut copies, mut now) = (TenantCopies::default(), Instant::now());
         let mut waiting = Arrivals::from_iter((0..600).map(|it| (TenantId(it), (it.to_string(), 1))));
-        for _ in 0..30 {
+        for _ in 0..60 {
             let batch = copies.next_batch(waiting.clone().into_iter(), now);
             match batch.contains_key(&TenantId(7)) {
                 true => copies.note_failure(&batch, now, &Error::Transient("no".into()).into()),
                 false => waiting.retain(|tenant, _| !batch.contains_key(tenant)),
             }
-            now += RETRY;
+            now += RETRY / 2;
         }
         assert_eq!(Vec::from_iter(waiting.into_keys()), [TenantId(7)]);
+    }
+
+    #[test]
+    fn a_tenant_that_has_failed_is_tried_again_although_newcomers_wait() {
+        let (mut copies, now) = (TenantCopies::default(), Instant::now());
+        let [failed, newcomer] = [1, 2].map(|it| Arrivals::from([(TenantId(it), (it.to_string(), 1))]));
+        copies.note_failure(&failed, now, &Error::Transient("no".into()).into());
+        let next = |at| copies.next_batch(failed.clone().into_iter().chain(newcomer.clone()), at);
+        assert_eq!([next(now), next(now + RETRY)], [newcomer.clone(), failed.clone()]);
     }
 }

@@ -50,6 +50,8 @@ pub struct Tenants {
     pub unserved_shards: BTreeSet<SourceId>,
     /// Whether a tenant's rows can deny another source's.
     pub deny_other_rows: bool,
+    /// Whether each bucket that has tenants' rows is named by its tenant alone. A move can then hide them all before it has read a row.
+    pub name_their_buckets: bool,
     /// The line of a query of the active config that gives users tenants which `of_user` may not.
     pub line_beyond_of_user: Option<usize>,
     /// The definitions that have only the rows which are at home.
@@ -74,6 +76,9 @@ impl Tenants {
             unserved_shards: shards.iter().copied().filter(is_unserved).collect(),
             shards,
             deny_other_rows: rules.first().plans().any(Plan::tenants_deny_other_rows),
+            name_their_buckets: rules.first().active_plan().is_none_or(|plan| {
+                plan.definitions().iter().all(|it| !it.is_by_tenant() || it.is_keyed_by_tenant())
+            }),
             line_beyond_of_user: rules.first().active_plan().and_then(Plan::line_beyond_of_user),
             definitions,
         })
@@ -144,7 +149,7 @@ pub struct Moves {
     pub all: BTreeMap<TenantId, Move>,
     /// Whether some tablet could be served by a row that its tenant's new home has revoked.
     pub are_exposed: bool,
-    /// The oldest of those whose new home is a shard with rows that have yet to reach the served buckets.
+    /// The oldest of those whose new home may have rows for served buckets that are not hidden.
     pub oldest_unread: Option<TenantId>,
     /// Since when no table has needed a copy under the present rules.
     pub filled_since: Option<Instant>,

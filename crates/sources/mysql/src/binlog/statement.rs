@@ -35,6 +35,8 @@ pub enum Statement {
     /// The same, and columns of the first have lost or gained these names.
     RenamesColumns(Vec<Name>, Vec<String>),
     DropDatabase(String),
+    /// The rows of any table may be anything now, but no definition has changed.
+    Writes,
     Unknown,
 }
 
@@ -143,10 +145,10 @@ impl Parser<'_> {
             // services log their own heartbeats that way, in the system's database.
             "INSERT" | "REPLACE" | "UPDATE" | "DELETE" => {
                 self.skip("LOW_PRIORITY IGNORE INTO FROM");
-                let is_system = self.name()?.0 == "mysql";
+                let is_system = self.name().is_some_and(|it| it.0 == "mysql");
                 let is_alone =
                     self.eat_sign('(') || self.eat("SET VALUES WHERE") || self.tokens.peek().is_none();
-                (is_system && is_alone).then_some(Statement::Harmless)
+                Some(if is_system && is_alone { Statement::Harmless } else { Statement::Writes })
             }
             _ => is_any(&Token::Word(verb), HARMLESS_VERBS).then_some(Statement::Harmless),
         }
@@ -391,14 +393,10 @@ mod tests {
         ] {
             assert_eq!(parse(sql), Statement::Harmless, "{sql}");
         }
-        for sql in [
-            "UPDATE other.t SET x = 1",
-            "UPDATE mysql.t, a SET x = 1",
-            "SELECT `app`.`f`()",
-            "",
-            "DROP",
-            "ALTER TABLE",
-        ] {
+        for sql in ["UPDATE other.t SET x = 1", "UPDATE mysql.t, a SET x = 1"] {
+            assert_eq!(parse(sql), Statement::Writes, "{sql}");
+        }
+        for sql in ["SELECT `app`.`f`()", "", "DROP", "ALTER TABLE"] {
             assert_eq!(parse(sql), Statement::Unknown, "{sql}");
         }
         let dropped = Statement::Rebuilds(vec![("app".into(), "a".into())], vec!["PRIMARY".into()]);

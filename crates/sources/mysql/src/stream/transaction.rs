@@ -15,6 +15,8 @@ use crate::catalog::{RECORD_TABLE, folded};
 use crate::departures::Departures;
 use crate::{Error, Result};
 
+const LOGGED_STATEMENT: &str = "the binlog has a statement in place of its rows";
+
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
 const PREPARED_BYTES: usize = 32 << 20;
 /// Each takes a place in every stored cursor. The commit of a further one has every table copied.
@@ -306,9 +308,12 @@ impl Reader {
                 self.edit_departures(|it| it.drop(|name| name.schema == schema, &wanted));
                 self.tables.all().filter(|name| self.tables.is_in(name, &database)).cloned().collect()
             }
-            Statement::Unknown => {
-                return self.alter_all("the binlog has a statement in place of its rows").await;
+            // A snapshot that is being read stays sound, so its copy may end before the stream comes here.
+            Statement::Writes => {
+                self.recopy_all(LOGGED_STATEMENT);
+                return Ok(());
             }
+            Statement::Unknown => return self.alter_all(LOGGED_STATEMENT).await,
             _ => return Ok(()),
         };
         self.alter(names, "DDL has changed it").await

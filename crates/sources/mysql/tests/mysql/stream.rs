@@ -49,7 +49,7 @@ async fn sessions_may_log_as_they_like(version: &'static str) -> Result<()> {
         ("SET binlog_row_value_options = PARTIAL_JSON; UPDATE t SET j = JSON_REPLACE(j, '$[0]', 2)", "?1;"),
         ("UPDATE t SET j = JSON_REMOVE(j, '$[1]')", "=1,[2];"),
         ("UPDATE t SET e = '😀'; DELETE FROM t", "?1; -1;"),
-        ("SET binlog_format = STATEMENT; SET @n = 7; INSERT INTO t (id) VALUES (@n)", "copy(*) copy(t);"),
+        ("SET binlog_format = STATEMENT; SET @n = 7; INSERT INTO t (id) VALUES (@n)", "copy(*);"),
         (
             "INSERT INTO loose VALUES (1); CREATE INDEX i ON t (n); ANALYZE TABLE t; FLUSH LOGS; TRUNCATE t",
             "truncate;",
