@@ -721,3 +721,22 @@ sources:"#;
         "tenant 8 is shown as empty"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the other tenant waits")]
+async fn known_issue_a_misspelt_home_holds_the_other_tenants_of_its_commit() {
+    let fleet = Fleet::new(1);
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), None).await;
+    let (node, mut device) = (cluster.node(0), Device::with_token(cluster.token("u7")));
+    fleet.shards[0].sql("INSERT INTO jobs VALUES (70001, 7, '0')").unwrap();
+    fleet.directory.sql("INSERT INTO members VALUES ('u7', 7)").unwrap();
+    fleet.directory.sql("INSERT INTO orgs VALUES (7, 's0', '0'), (8, 'S0', '0')").unwrap();
+    await_report(node, "`homes` gives it `S0`").await;
+    let served = async {
+        let mut connection = device.connect(&node.url()).await.unwrap();
+        while !device.titles("jobs").contains_key("70001") {
+            device.complete(&mut connection).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(10), served).await.expect("known issue: the other tenant waits");
+}
