@@ -6,4 +6,6 @@
 
 **Empty disks.** The node's file was compiled for all present sources, which it did not fit, and was never offered to the leader. Now it is offered if it fits the first few sources. The source's record has a hash of the config's sources. Sources are added at the end, so the leader now finds the first few that have that hash. If the record shows no such config, the file stays pending, and `status` has its error.
 
+The first version stopped such a file only if a source awaited a deploy. A config for one connection ignores tags and so leaves none waiting, and a tester got a new cluster to serve a file with a misspelt tag from its first source. Now the record must have both the text and those sources (`a_new_cluster_serves_no_config…`).
+
 **Tests.** `layouts::a_shard_that_once_awaited_a_deploy…` and `an_empty_disk_starts_while_a_second_shard_awaits_a_deploy`.

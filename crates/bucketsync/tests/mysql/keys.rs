@@ -99,7 +99,7 @@ async fn a_shard_is_held_while_its_collation_is_not_the_others_on_mysql() {
     };
     device.next_checkpoint(&cluster).await;
     migrate(0);
-    await_problem(&cluster, "in source `second`, a column of").await;
+    await_problem(&cluster, "differ in the collation of `owner`").await;
     device.assert_keeps_its_rows(&cluster).await;
     migrate(1);
     let follow = async {

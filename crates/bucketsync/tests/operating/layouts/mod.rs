@@ -289,3 +289,18 @@ async fn an_empty_disk_starts_while_a_second_shard_awaits_a_deploy() {
     await_report(site.node(), "source `d3`: its rows are not synced").await;
     site.check().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_cluster_serves_no_config_that_would_suit_only_its_first_source() {
+    let databases = [model::Database::new(1, DEFAULT), model::Database::new(2, DIRECTORY)];
+    let text = tagged().text().replace("directory.", "directry.");
+    let builder = bucketsync_testkit::Cluster::builder(BINARY, &databases[0].postgres, &text).voters(1);
+    let connections = databases.iter().map(site::connection).collect();
+    let cluster = builder.configure(|it| it["replication"]["connections"] = connections).build().unwrap();
+    let node = cluster.node(0);
+    node.start().unwrap();
+    let is_stuck =
+        async || node.status().await.ok()?["deploy"].to_string().contains("`directry`").then_some(());
+    bucketsync_testkit::wait_for("the deploy's error", is_stuck).await.unwrap();
+    assert!(!node.is_ready().await);
+}

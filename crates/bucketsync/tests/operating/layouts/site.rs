@@ -159,8 +159,7 @@ impl Site {
             None => {
                 self.databases.iter_mut().for_each(|it| it.awaits_deploy = false);
                 for nth in 1..self.databases.len() {
-                    let is_unfit = !self.active.was_deployed_for(&self.databases[nth])
-                        && !self.active.fits(&self.databases[..=nth]);
+                    let is_unfit = self.active.is_for_one() && !self.active.fits(&self.databases[..=nth]);
                     self.databases[nth].awaits_deploy = is_unfit;
                 }
             }

@@ -138,6 +138,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn this_release_meets_0_4_1_and_nothing_older() {
+        let crate::Tuning { revision, oldest_peer, .. } = Default::default();
+        let revisions = Revisions::new(revision, oldest_peer);
+        assert_eq!([1, 2, 3].map(|it| revisions.check_peer("peer", it).is_ok()), [false, true, true]);
+    }
+
+    #[test]
     fn the_previous_release_gets_no_data_and_after_a_gate_no_answer() {
         let revisions = Revisions::new(5, 4);
         let report = Request::Report { caller: None };

@@ -306,6 +306,12 @@ impl Configs {
         self.has_lost_predecessor() && self.predecessor.is_some_and(|it| it.hash == pending)
     }
 
+    /// The same, and the pending config is for the very sources that the lost one was.
+    pub fn is_resuming_for_its_sources(&self) -> bool {
+        let pending = self.pending.as_ref().and_then(|it| ConfigId::of(it).layout);
+        self.is_resuming() && self.predecessor.is_some_and(|it| it.layout == pending)
+    }
+
     /// Tablets have rows by a config that these disks lack. Its text may not be the one that `id` has.
     pub fn note_predecessor(&mut self, id: ConfigId, is_its_text: bool) {
         self.predecessor = Some(Predecessor {

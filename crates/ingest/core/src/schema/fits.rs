@@ -19,7 +19,8 @@ use crate::table::SyncedTable;
 pub struct Needs {
     /// Whether they need another way of comparing.
     has_others: bool,
-    /// The tables, by their names in the config, with a column whose collation is not the fit's. Shards that differ cannot all be fitted.
+    /// The tables, by their names in the config, with a column whose collation is not the fit's. Once the fit has it as mixed, the
+    /// review of the queries decides what to hold.
     pub collated: Vec<String>,
 }
 
@@ -30,9 +31,8 @@ impl Needs {
         };
         let (fit, needed) = (active.fit(), schema.best_fit(unfitted));
         let collated = needed.collations.iter().filter(|(table, columns)| {
-            columns
-                .iter()
-                .any(|(name, it)| fit.collations.get(*table).and_then(|it| it.get(name)) != Some(it))
+            let stored = |name| fit.collations.get(*table).and_then(|it| it.get(name));
+            columns.iter().any(|(name, own)| stored(name).is_none_or(|it| it != own && it != Fit::MIXED))
         });
         let collated = collated.map(|it| it.0.clone()).collect();
         Self { collated, has_others: Fit { collations: Default::default(), ..needed }.with(&fit) != fit }
@@ -44,8 +44,8 @@ impl Needs {
         {
             if let Some(table) = definition.tables.iter().find(|it| self.collated.contains(&it.to_string())) {
                 let why = format!(
-                    "a column of {table} has another collation than the sync config was deployed for. That ends by itself, unless shards \
-                     differ. Fix: give the column one collation on every shard"
+                    "a column of {table} has another collation, so the sync config is being deployed again for it. Fix: if `status` \
+                     shows a deploy that cannot end, mend that"
                 );
                 state.hold(target.id, why, []);
             }

@@ -17,7 +17,7 @@ use crate::config::meaning::{Meaning, has_source_nulls};
 use crate::rows::rules::Rules;
 use crate::schema::names::{Subject, absent, unresolved};
 use crate::schema::{Schemas, SourceSchema};
-use crate::state::{SourceState, State};
+use crate::state::State;
 use crate::validate::{check_across, check_plan};
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
@@ -184,16 +184,17 @@ pub fn admit(
 /// Why the pending config cannot become active even once its tables are copied.
 pub fn find_obstacle(state: &State, schemas: Option<&Schemas>, pending: &Plan) -> Option<String> {
     let configs = &state.configs;
-    // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
-    if configs.is_resuming() || configs.is_sealing() {
-        return None;
-    }
-    let is_left_out = |it: &SourceState| it.awaits_deploy && pending.layout().position(&it.name).is_none();
+    // Only the source's record can show that a file which does not suit the present sources was deployed for fewer.
     if configs.active.is_none()
-        && state.sources.iter().any(is_left_out)
+        && *pending.layout() != state.layout()
+        && !configs.is_resuming_for_its_sources()
         && let Err(errors) = Plan::compile_for(pending.text(), &state.layout())
     {
         return Some(errors.to_string());
+    }
+    // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
+    if configs.is_resuming() || configs.is_sealing() {
+        return None;
     }
     let Assessment { mut errors, missing, .. } = assess(state, schemas, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.

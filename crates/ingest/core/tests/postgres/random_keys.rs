@@ -132,8 +132,8 @@ fn watch(rig: &Rig, ids: &Arc<Mutex<BTreeMap<String, String>>>, is_masked: bool)
     let ids = ids.clone();
     rig.at_every_checkpoint(move |published| {
         let rows = shown(published, "stock");
-        if published.prefix("s1").is_none() {
-            return;
+        if published.catalog.as_ref().is_some_and(|it| !it.config.contains("AS labels")) {
+            return assert!(rows.is_empty());
         }
         assert_eq!(rows.len(), published.served("s0").count(), "two rows share an id");
         for (id, row) in rows {

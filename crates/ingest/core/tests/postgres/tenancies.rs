@@ -32,9 +32,20 @@ async fn assert_years(rig: &Rig, years: &str) {
 
 #[tokio::test]
 async fn a_partition_that_takes_a_renamed_ones_name_has_subkeys_of_its_own() {
+    reuse_a_partitions_name("").await;
+}
+
+#[tokio::test]
+async fn so_it_has_if_the_renamed_ones_rows_were_written_again() {
+    reuse_a_partitions_name("UPDATE jobs SET year = 0;").await;
+}
+
+async fn reuse_a_partitions_name(after_the_rename: &str) {
     let rigs = start().await;
     assert_years(&rigs[0], "0 0 0").await;
-    rigs[1].sql("ALTER TABLE part RENAME TO former; INSERT INTO jobs VALUES (4, 1, 0)");
+    rigs[1].sql(&format!(
+        "ALTER TABLE part RENAME TO former; {after_the_rename} INSERT INTO jobs VALUES (4, 1, 0)"
+    ));
     assert_years(&rigs[0], "0 0 0 0").await;
     assert_eq!(rigs[0].verify(false).await.differences, []);
     rigs[1].sql("CREATE TABLE part PARTITION OF jobs (PRIMARY KEY (id)) FOR VALUES IN (1); INSERT INTO jobs VALUES (5, 1, 1)");
