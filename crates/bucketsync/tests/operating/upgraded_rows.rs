@@ -53,9 +53,11 @@ impl Site {
         node.start().unwrap();
         node.wait_ready().await.unwrap();
         node.admin(&["verify"]).await.unwrap();
-        wait_for("the deploy", async || node.status().await.ok()?["deploy"].is_null().then_some(()))
-            .await
-            .unwrap();
+        wait_for("the deploy", async || {
+            node.status().await.ok()?["source"]["deploy"].is_null().then_some(())
+        })
+        .await
+        .unwrap();
         node.admin(&["verify"]).await.unwrap();
         node.log().split_off(logged)
     }

@@ -299,8 +299,9 @@ async fn a_new_cluster_serves_no_config_that_would_suit_only_its_first_source() 
     let cluster = builder.configure(|it| it["replication"]["connections"] = connections).build().unwrap();
     let node = cluster.node(0);
     node.start().unwrap();
-    let is_stuck =
-        async || node.status().await.ok()?["deploy"].to_string().contains("`directry`").then_some(());
+    let is_stuck = async || {
+        node.status().await.ok()?["source"]["deploy"].to_string().contains("`directry`").then_some(())
+    };
     bucketsync_testkit::wait_for("the deploy's error", is_stuck).await.unwrap();
     assert!(!node.is_ready().await);
 }
