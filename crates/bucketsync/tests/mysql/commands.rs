@@ -33,7 +33,7 @@ async fn validate_names_each_fault_with_its_fix_on_mysql() {
     mysql.sql("ALTER TABLE visits MODIFY title text COLLATE latin1_swedish_ci").unwrap();
     let (is_valid, text) = offline(&cluster, &["validate"]);
     assert!(!is_valid);
-    assert_has(&text, "give the column one of utf8mb4");
+    assert_has(&text, "give the column a collation such as `utf8mb4");
 
     mysql.sql("SET GLOBAL binlog_format = MIXED; ALTER TABLE jobs DROP PRIMARY KEY").unwrap();
     let (is_valid, text) = offline(&cluster, &["validate"]);
