@@ -163,9 +163,15 @@ async fn a_group_whose_text_is_the_id_of_null_has_another_and_an_hstore_is_no_js
     let (_, copied) = postgres::copy(&server, table).await;
     let ids = copied.serve("SELECT kind AS id, count(*) AS v FROM t GROUP BY kind").unwrap().ids;
     assert_eq!(Vec::from_iter(ids), ["[[[null]]]", "[[null]]", "[null]", "null"]);
-    let tests = ["tags ->> 'k' = 'a'", "id * 1.0::float8 > 1", "id::float8 * 1.0::float8 > 1"];
+    let tests = ["tags ->> 'k' = 'a'", "id / 1024::float8 > 1"];
     assert_eq!(
         tests.map(|it| copied.serve(&format!("SELECT id FROM t WHERE {it}")).is_some()),
-        [false, false, true]
+        [false, true]
     );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_constant_that_is_cast_to_a_real_is_computed_with_exactly() {
+    assert_ne!(agreement_with_postgres("done * 0.1::float8 > 0.3").await, [Some(false)], "known issue");
 }

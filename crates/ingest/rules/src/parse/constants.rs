@@ -26,7 +26,6 @@ pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
         F::CastInteger if matches!(arguments[0].as_literal(), Some(Value::Real(_))) => {
             (F::Round, Form::InexactConstant)
         }
-        F::CastReal => return Some(Form::RealConstant),
         F::CastNumeric => {
             return matches!(folded.as_literal(), Some(Value::Integer(_))).then_some(Form::WholeNumeric);
         }

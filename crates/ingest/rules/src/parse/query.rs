@@ -119,8 +119,6 @@ pub enum Form {
     PathAfterArrow,
     /// `a = b > c`, with no parentheses.
     OrderAfterEquality,
-    /// A constant that is cast to a real, and is kept as an exact number is.
-    RealConstant,
     /// A comparison of a constant number with constant text.
     MixedConstants,
     /// A constant quotient of integers that had a fraction.

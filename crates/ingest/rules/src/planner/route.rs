@@ -200,17 +200,22 @@ fn with_checked_substrings<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
     Expr::Call(if is_computed { Function::SubstringWithin } else { function }, arguments)
 }
 
-/// A claim that names a member is a key, unless the query makes a path of it. Otherwise the user `$.ann` would read Ann's entry.
-fn with_claims_as_keys(value: Scalar) -> Scalar {
+/// The user's id names a member as a key, and never as a path. Otherwise the user `$.ann` would read Ann's entry.
+fn with_user_as_key(value: Scalar) -> Scalar {
+    fn gives_the_user(selector: &Scalar) -> bool {
+        selector.any_choice(&|it| match it {
+            Expr::Call(Function::Lower | Function::Upper | Function::CastText, text) => {
+                gives_the_user(&text[0])
+            }
+            _ => it.is_subject(),
+        })
+    }
     let Expr::Call(function, arguments) = value else { return value };
-    let mut arguments = Vec::from_iter(arguments.into_iter().map(with_claims_as_keys));
-    let starts_a_path = |it: &Scalar| {
-        matches!(it, Expr::Call(Function::Concat, parts)
-        if matches!(parts[0].as_literal(), Some(Value::Text(start)) if start.starts_with('$')))
-    };
+    let mut arguments = Vec::from_iter(arguments.into_iter().map(with_user_as_key));
+    let is_a_path = |it: &Scalar| matches!(it.as_literal(), Some(Value::Text(text)) if text.starts_with('$'));
     if function.extraction().is_some()
-        && arguments[1].any_leaf(|it| *it == Term::Document(Document::Claims))
-        && !arguments[1].any_part(&starts_a_path)
+        && gives_the_user(&arguments[1])
+        && !arguments[1].any_choice(&is_a_path)
     {
         with_flag(&mut arguments, Extract::NO_PATH);
     }
@@ -291,7 +296,7 @@ impl<R: Registry> Router<'_, R> {
     fn heeding_claims(&mut self, value: &Scalar, polarity: Option<Polarity>) -> Scalar {
         let value = heeding_claims(value, polarity, &|term| self.is_claim(term), Scalar::is_subject);
         self.add_unguarded_orders(&value);
-        with_claims_as_keys(value)
+        with_user_as_key(value)
     }
 
     /// An order of a claim that spells no number grants nothing. As an input that fails, it still tells the client why.

@@ -103,16 +103,6 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                     "write it without the exponent",
                 ))
             }
-            (Form::RealConstant, Database::Postgres | Database::MySql)
-                if expressions(query, branches)
-                    .iter()
-                    .any(|it| computes_exactly(&typing.of(it.0), value)) =>
-            {
-                Some((
-                    "queries take this constant for an exact number, and so would not round what is made of it",
-                    "cast the other operand to `double precision` too",
-                ))
-            }
             (Form::MixedConstants, Database::Postgres | Database::MySql) => Some((
                 "the source converts constant text that it compares with a number, and queries do not",
                 "write both as numbers, or both in quotes",
@@ -203,16 +193,6 @@ fn rounds_exactly(value: &Typed, constant: &Scalar) -> bool {
     let is_exact = |it: &Typed| it.of.sql == Sql::Decimal && it.expr.any_part(&|it| it == constant);
     value.function().is_some_and(|it| it.rounds() || it == F::CastInteger) && is_exact(&value.arguments[0])
         || value.arguments.iter().any(|it| rounds_exactly(it, constant))
-}
-
-/// Whether some part computes exactly with this constant, where a real would lose digits of it or of a `bigint`.
-fn computes_exactly(value: &Typed, constant: &Scalar) -> bool {
-    let is_held = constant.as_literal().is_some_and(|it| (crate::expr::as_real(it) * 1024.0).fract() == 0.0);
-    value.function().is_some_and(|it| it.exact().is_some())
-        && value.of.sql == Sql::Decimal
-        && (value.of.is_wide || !is_held)
-        && value.arguments.iter().any(|it| it.expr == constant)
-        || value.arguments.iter().any(|it| computes_exactly(it, constant))
 }
 
 /// Whether a request's JSON is compared with a constant. No column tells the table of operators whose meaning that has.

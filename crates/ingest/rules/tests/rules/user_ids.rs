@@ -129,7 +129,12 @@ fn an_id_does_not_stand_for_the_number_that_another_query_gives_for_the_same_par
 fn an_id_that_looks_like_a_path_reads_nobody_elses_member() {
     let tables =
         json!({"t": [{"id": "a", "crew": 1}], "crews": [{"id": 1, "acl": {"ann": "read", "$.bob": "read"}}]});
-    for (key, wanted) in [("auth.user_id()", ["a", "", "a"]), ("('$.' || auth.user_id())", ["a", "", ""])] {
+    for (key, wanted) in [
+        ("auth.user_id()", ["a", "", "a"]),
+        ("lower(auth.user_id())", ["a", "", "a"]),
+        ("CASE WHEN auth.user_id() = 'ann' THEN '$.ann' ELSE '$.nobody' END", ["a", "", ""]),
+        ("('$.' || auth.user_id())", ["a", "", ""]),
+    ] {
         let query =
             format!("SELECT id FROM t WHERE crew IN (SELECT id FROM crews WHERE acl ->> {key} = 'read')");
         let world = World::of(&stream(&query), tables.clone());
