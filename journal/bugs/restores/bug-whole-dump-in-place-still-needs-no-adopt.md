@@ -12,19 +12,23 @@ after `mysqldump app | mysql app`.
 | Source | Sign |
 | --- | --- |
 | Any | The record has gone back while the server ran |
-| Postgres | One table has gone with the publication. Or the older tables have all gone, and one came back before its key, as `pg_dump` orders them |
+| Postgres | Most of the older tables have gone with the publication. Or several named tables and all older ones have gone, and one came back before its key, as `pg_dump` orders them |
 | MySQL | The database is dropped. Or a named table or the record is dropped in the `sql_mode` that dumps set |
 
 `pg_restore` drops and creates in separate transactions, so after a drop the catalog is taken only once it has stood still for 0.4 s. My first rule for Postgres took any
 table that came back before its key. A nightly import does just that, and would have stopped all sync each night. The earlier rule on schemas also stopped it when the last tenant's schema was dropped, so that schema must now be one that a query names.
+
+**Bugs in this fix.** The simulation found that a table which never had a key passed for a loaded one. A tester found that an import of the oldest table did, and so did a wildcard's
+table that was dropped with the publication, and on MySQL a dump of a table that was absent. A slow load could also be recognized after its first drop had been published, which left
+that table empty. Each sign now asks for more, so more loads pass for migrations.
 
 **Cost.** Dropping the oldest named table on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
 
 **Open.** These still pass for migrations, because nothing tells them from one before the first rows have left:
 
 - `mongorestore --drop` beside running nodes. It looks like `mongoimport --drop`, and reaches our small collection last.
-- On Postgres, a load of one table or of rows alone, or one by another role that pauses between its drops and its first table.
+- On Postgres, a load of one table or of rows alone. So does one by a role that does not own the publication, if it is slow, if an older table survives it, or if queries name only one table.
 - On MySQL, a load with the binlog off, of a dump that has the latest reservations.
 
-**Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`,
+**Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`, `migrations_of_the_oldest_table…`,
 `a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_dump_that_is_loaded_while_the_nodes_are_stopped…`, `known_issue_running_nodes_follow_a_dump_on_mongodb`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.

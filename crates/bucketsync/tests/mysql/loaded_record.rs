@@ -51,6 +51,12 @@ async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
         adopt(&cluster, &mut device).await;
         assert_eq!(device.sync(&cluster, &mysql).await, 1);
     }
+    // This takes nothing back.
+    let dump = mysql.dump(&["jobs"]).unwrap();
+    for script in ["DROP TABLE jobs", &dump] {
+        mysql.sql(script).unwrap();
+        device.sync(&cluster, &mysql).await;
+    }
     // A migration of Rails has one of a dump's modes.
     let remake =
         "DROP TABLE jobs; CREATE TABLE jobs (id int PRIMARY KEY, crew int); INSERT INTO jobs VALUES (7, 1)";

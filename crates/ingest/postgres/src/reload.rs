@@ -5,9 +5,9 @@
 //!
 //! | Sign | Comes from |
 //! | --- | --- |
-//! | A followed table has gone, and the publication with it | `pg_restore --clean` by the publication's owner |
+//! | Most of the older followed tables have gone, and the publication with them | `pg_restore --clean` by the publication's owner |
 //! | Every followed table has gone with its schema, which a query names | A script that drops the schema first |
-//! | The older tables have all gone, and one was made again and got its key only later | Any load: `pg_dump` puts keys after the rows |
+//! | Several named tables and all older ones have gone, and one was made again and got its key only later | Any load: `pg_dump` puts keys after the rows |
 
 use std::time::Duration;
 
@@ -55,31 +55,37 @@ pub fn may_have_begun(named: &[Named], now: &Publication) -> bool {
     };
     let oldest_keyed = named.iter().filter(has_key).map(|it| it.oid).min();
     let is_gone = |it: &&Named| !now.existing.contains(&it.oid) && it.namesake(now).is_none();
-    named.iter().filter(is_gone).any(|gone| oldest_keyed.is_none_or(|it| it > gone.oid))
+    named.len() > 1 && named.iter().filter(is_gone).any(|gone| oldest_keyed.is_none_or(|it| it > gone.oid))
 }
 
-/// An import also adds the key last, but replaces one table and leaves older ones. A dump lacks only the newer ones.
-pub fn sign_in_tables(named: &[Named], now: &Publication) -> Option<String> {
+/// An import also adds the key last, but replaces one table or leaves older ones. A dump lacks only the newer ones.
+pub fn sign_in_tables(named: &[Named], wanted: &Wanted, now: &Publication) -> Option<String> {
     let loaded = named.iter().find(|it| it.was_loaded_before_its_key(now))?;
-    let (kept, gone): (Vec<_>, Vec<_>) =
-        named.iter().map(|it| it.oid).partition(|it| now.existing.contains(it));
-    let is_whole = match gone[..] {
-        [only] => now.existing.len() > 1 && now.existing.iter().all(|&it| it > only),
-        _ => kept.iter().all(|kept| gone.iter().all(|gone| kept > gone)),
+    let gone = Vec::from_iter(named.iter().map(|it| it.oid).filter(|it| !now.existing.contains(it)));
+    let is_whole = gone.len() > 1 && now.existing.first() > gone.iter().max();
+    // If a slow load's first drops have been followed, to stop now would leave those tables empty.
+    let is_back = |table: &Table| {
+        wanted.names.contains(&table.name)
+            && table.partition_of.is_empty()
+            && named.iter().all(|it| it.name != *table.present(&table.name))
     };
-    is_whole.then(|| {
+    (is_whole && !now.tables.iter().any(is_back)).then(|| {
         format!("{} and other tables have been dropped, and created again without their keys", loaded.name)
     })
 }
 
-/// `followed` are as they were last described, under the `known` publication.
+/// `followed` are as they were last described, under the `known` publication. A migration may make that again too, but leaves most of
+/// the older tables.
 pub fn sign_in_publication<'a>(
-    mut followed: impl Iterator<Item = &'a Table>,
+    followed: impl Iterator<Item = &'a Table>,
     known: ObjectId,
     now: &Publication,
 ) -> Option<String> {
-    (now.oid != known && followed.any(|it| !now.existing.contains(&it.oid))).then(|| {
-        "a synced table has been dropped together with the publication, as when a dump is loaded".into()
+    let (kept, gone): (Vec<_>, Vec<_>) = followed.map(|it| it.oid).partition(|it| now.existing.contains(it));
+    let newest = gone.iter().max();
+    let older = kept.iter().filter(|&it| Some(it) < newest).count();
+    (now.oid != known && gone.len() > older).then(|| {
+        "synced tables have been dropped together with the publication, as when a dump is loaded".into()
     })
 }
 

@@ -134,12 +134,14 @@ async fn a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt(
         (&["--clean", "--no-publications", "--single-transaction"], false, true),
     ] {
         let mut rig = start().await;
-        rig.sql("CREATE TABLE unread (id int PRIMARY KEY)");
+        let config = format!("{BY_LIST}  second: {{data: [SELECT id FROM second]}}\n");
+        rig.sql("CREATE TABLE second (id int PRIMARY KEY)");
+        rig.deploy(&config).await;
         let dump = &format!("{}/dump", rig.sql("SHOW data_directory"));
         rig.postgres.tool("pg_dump", "postgres", &["--format=custom", "--no-blobs", "--file", dump]).unwrap();
         if has_newer_table {
             rig.sql("CREATE TABLE newer (id int PRIMARY KEY)");
-            rig.deploy(&format!("{BY_LIST}{NEWER}")).await;
+            rig.deploy(&format!("{config}{NEWER}")).await;
         }
         rig.sql(LOST_EDIT);
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
@@ -199,6 +201,20 @@ async fn tables_that_are_made_again_as_they_were_need_nobody() {
     rig.sql(&format!("DROP TABLE items, keyless; {tables} {}", insert_items(1, 3)));
     rig.lead();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn migrations_of_the_oldest_table_or_of_the_publication_need_nobody() {
+    let schema = format!("{ITEMS} {} CREATE TABLE log_1 (id int PRIMARY KEY);", insert_items(1, 10));
+    let rig = Rig::start(&schema, &format!("{BY_LIST}  logs: {{data: ['SELECT id FROM \"log_%\"']}}")).await;
+    for migration in [
+        "DROP PUBLICATION powersync; DROP TABLE log_1; CREATE PUBLICATION powersync FOR ALL TABLES",
+        "CREATE TABLE file AS TABLE items; DROP TABLE items; CREATE TABLE items AS TABLE file; ALTER TABLE items REPLICA IDENTITY FULL",
+    ] {
+        rig.catch_up().await;
+        rig.sql(&format!("BEGIN; {migration}; COMMIT; UPDATE items SET body = md5(body || id)"));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
 }
 
 #[tokio::test]

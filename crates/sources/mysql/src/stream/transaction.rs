@@ -322,7 +322,13 @@ impl Reader {
     /// A table that only a wildcard matches may be one tenant's, whose restore is no reason to stop the others.
     fn ensure_is_no_reload(&self, statement: &Statement) -> Result<()> {
         let record = TableName { schema: self.options.database.clone(), name: RECORD_TABLE.into() };
-        let mut watched = self.tables.wanted.names.iter().chain([&record]);
+        // `DROP TABLE IF EXISTS` is logged for an absent table too.
+        let may_exist = |name: &&TableName| {
+            self.tables.settled(name).is_some()
+                || self.tables.unsettled().contains(name)
+                    && !self.progress.state().departures.is_dropped(name)
+        };
+        let mut watched = self.tables.wanted.names.iter().filter(may_exist).chain([&record]);
         let dropped = match statement {
             Statement::DropsToLoad(names) => {
                 let names = self.tables.names(names.clone());
