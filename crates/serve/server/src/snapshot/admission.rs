@@ -107,11 +107,15 @@ impl SnapshotPermit {
         free: u64,
         mut evict: impl FnMut() -> bool,
     ) -> Result<Share, Refusal> {
-        let (most, bytes) = (self.disk.most.min(free / 4) as usize, bytes as usize);
-        if bytes > most {
+        if bytes > self.disk.most {
             return Err(
                 Reason::TooLarge.because("This user has more rows than this node can put in a snapshot")
             );
+        }
+        let (most, bytes) = (self.disk.most.min(free / 4) as usize, bytes as usize);
+        let no_disk = || Reason::Overloaded.because("This node has no disk for another snapshot");
+        if bytes > most {
+            return Err(no_disk());
         }
         let own = bytes + self.disk_shares.iter().map(Share::amount).sum::<usize>();
         let (of_node, of_user) = (self.disk.reserved.add(bytes), self.user.reserved.add(bytes));
@@ -120,7 +124,7 @@ impl SnapshotPermit {
         }
         while self.disk.reserved.get() > most {
             if !evict() {
-                return Err(Reason::Overloaded.because("This node has no disk for another snapshot"));
+                return Err(no_disk());
             }
         }
         self.disk_shares.push(of_user);
@@ -170,7 +174,11 @@ mod tests {
             place.reserve(bytes, free, || false).map(|share| (place, share)).map_err(|refusal| refusal.reason)
         };
         assert_eq!(reserve("ann", 101, 1000).await.err(), Some(Reason::TooLarge));
-        assert_eq!(reserve("ann", 60, 200).await.err(), Some(Reason::TooLarge));
+        assert_eq!(
+            reserve("ann", 60, 200).await.err(),
+            Some(Reason::Overloaded),
+            "another node may have room"
+        );
         let anns = reserve("ann", 60, 1000).await.unwrap();
         assert_eq!(reserve("ann", 1, 1000).await.err(), Some(Reason::OverQuota));
         assert_eq!(reserve("bob", 41, 1000).await.err(), Some(Reason::Overloaded));
