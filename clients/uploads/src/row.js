@@ -117,13 +117,26 @@ export class Row {
 
   /** Whether the row is sure not to exist, rather than hidden from the user. This looks with the backend's own rights. */
   async isGone() {
-    if (this.table.kind === 'v') return false;
-    const rows = await trial(this.postgres, async () => {
+    return this.table.kind !== 'v' && (await this.#selectUnhidden(''))?.length === 0;
+  }
+
+  /**
+   * Returns nothing unless the backend's own role can read all of the table.
+   * @param {string} list
+   */
+  #selectUnhidden(list) {
+    return trial(this.postgres, async () => {
       // With `row_security` off, a policy that could hide the row makes the query fail.
       await this.postgres.query('SET LOCAL ROLE NONE; SET LOCAL row_security = off');
-      return this.#select('');
+      return this.#select(list);
     });
-    return rows?.length === 0;
+  }
+
+  /** Changes whenever an insert stores or changes a row with this id. Nothing if nobody may read the ids. */
+  async #versions() {
+    const list = this.table.kind === 'v' ? '' : 'tableoid, ctid::text';
+    const rows = (await this.#selectUnhidden(list)) ?? (await trial(this.postgres, () => this.#select(list)));
+    return rows ?? (this.table.canReadIds ? this.#select('') : undefined);
   }
 
   #idFault() {
@@ -159,7 +172,8 @@ export class Row {
       const marks = [rows[0].sum];
       if (changesRow && this.table.kind !== 'v') marks.push(JSON.stringify(await this.#select('ctid::text')));
       // The counters also count an insert that was rolled back, and a change to another row.
-      if (!changesRow && this.table.canReadIds) marks.push(String((await this.#select('')).length));
+      const versions = changesRow ? undefined : await this.#versions();
+      if (versions) marks.push(JSON.stringify(versions));
       return marks;
     };
     const before = await watch();

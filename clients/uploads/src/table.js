@@ -34,7 +34,9 @@
  */
 
 // Only a view's stored query says which table and column its `id` shows. If that text ever changes, the view has no key.
-const ORIGIN_OF_ID = ':resname id :ressortgroupref [0-9]+ :resorigtbl ([0-9]+) :resorigcol ([0-9]+)';
+// It goes by the column's place, since a rename leaves the name there as it was.
+const ORIGIN_OF_ID = `':resno ' || (SELECT attnum FROM pg_attribute WHERE attrelid = ev_class AND attname = 'id')
+  || ' :resname [^ ]+ :ressortgroupref [0-9]+ :resorigtbl ([0-9]+) :resorigcol ([0-9]+)'`;
 // An app may have a function of that name too.
 const IS_STAMP = "(proname = 'stamp' AND prosrc LIKE '%app.device%')";
 
@@ -58,7 +60,7 @@ const DESCRIBE = `
       UNION ALL
       SELECT DISTINCT refobjid, false, (
         SELECT coalesce(bool_and(attname IS NOT DISTINCT FROM 'id'), false)
-        FROM regexp_matches(ev_action::text, '${ORIGIN_OF_ID}', 'g') AS origin
+        FROM regexp_matches(ev_action::text, ${ORIGIN_OF_ID}, 'g') AS origin
         LEFT JOIN pg_attribute ON attrelid = origin[1]::oid AND attnum = origin[2]::int)
       FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
       WHERE ev_class = beneath.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class

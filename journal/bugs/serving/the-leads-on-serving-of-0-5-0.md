@@ -4,7 +4,7 @@ The testers of 0.5.0 read these in the code, and had no time to try them.
 
 | Lead | Outcome |
 | --- | --- |
-| A request of thousands of buckets that takes over 30 s on the uplink never arrives | **Fixed** for HTTP. Each byte that has come adds to the limit, at 4 kB a second. `a_large_request_may_take_longer…` shows it. A WebSocket's opening frame still has 30 s. |
+| A request of thousands of buckets that takes over 30 s on the uplink never arrives | **Fixed** for HTTP. Each byte that has come adds to the limit, at 4 kB a second. `a_large_request_may_take_longer…` shows it. The fix's tester sent most of a body at once, and trickled the rest to hold a stream's place, so no time can now be saved up. One user's unfinished bodies still cannot be shed, as in 0.5.0. A WebSocket's opening frame still has 30 s. |
 | A compressed step keeps its buffer's whole capacity, and is charged only its length | **Fixed.** The buffer is cut down if over 16 kB is unused. `a_long_line_that_compresses_well…` shows it. |
 | With TLS, the admin port's handshake waits in a batch that the tablets' threads send | **Fixed,** with no test. That port exists to answer while those threads are busy, and no longer batches. |
 | A full disk answers a snapshot with 413, which a client takes as final | **Fixed.** Only a snapshot that no node could make gets 413, and this one gets 429. `disk_is_shared_between_users…` had asserted the 413. |

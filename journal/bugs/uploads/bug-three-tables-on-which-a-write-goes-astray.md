@@ -20,6 +20,9 @@ We first meant to ask every view for `uniqueIds`. That would have stopped the ed
 **The fix's tester broke it three ways.** `pg_depend` says which columns a view reads, and not which it selects, so `SELECT n AS id, id AS pk` passed for a keyed view. We now read the column's origin from
 the view's stored query. Postgres's counters also count an insert that was rolled back, and a change to another row, so an insert must now make its id appear. And any function named `stamp` passed for ours.
 
+**The next tester broke it again.** A view's stored query keeps a renamed column's old name, so the origin is now found by place. And looking only for the id refused a trigger that revives a deleted row, or
+stores one that its author may not read. So the row's versions are compared, with the backend's own rights where it has them.
+
 **Cost.** A table with no index on `id` is read whole for each insert, as it already was for each edit. A trigger that stores an insert in an unrelated table now has the upload kept for the office.
 
 **Test.** In `testing/sdk/uploads/tables.test.ts`: "a deletion through a view…", "an insert into … that is only logged is kept" and "an insert repeats no id…". All nine variants failed before the fix.

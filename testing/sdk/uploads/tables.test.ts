@@ -369,6 +369,8 @@ test.each([
    CREATE VIEW shown AS SELECT n AS id, crew FROM jobs`,
   `CREATE TABLE jobs (id serial PRIMARY KEY, crew text, n int); INSERT INTO jobs VALUES (7, 'south', 1);
    CREATE VIEW shown AS SELECT n AS id, id AS pk, crew FROM jobs`,
+  `CREATE TABLE jobs (id serial PRIMARY KEY, crew text, n int); INSERT INTO jobs VALUES (7, 'south', 1);
+   CREATE VIEW shown AS TABLE jobs; ALTER VIEW shown RENAME id TO pk; ALTER VIEW shown RENAME n TO id`,
 ])("a deletion through a view does not reach another crew's row (%#)", async (schema) => {
   const { backend, write, send, column } = await field(schema, { conflicts: 'device-wins', table: 'shown' });
   // The device deletes north's job 1, which has gone already.
@@ -478,3 +480,20 @@ test.each(['PATCH', 'DELETE'])("server-wins keeps a %s that meets two runs' effe
   }
   expect(refusals).toEqual([null, null, 'an earlier change on this device has made the server set n since']);
 });
+
+test.each([
+  ['a', trigger('revive', 'BEFORE INSERT', 'UPDATE jobs SET note = NEW.note WHERE id = NEW.id; RETURN NULL')],
+  [
+    'c',
+    `CREATE TABLE repairs () INHERITS (jobs); ALTER TABLE jobs ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY inserts ON jobs FOR INSERT WITH CHECK (true);
+    ${trigger('route', 'BEFORE INSERT', 'INSERT INTO repairs VALUES (NEW.*); RETURN NULL')}`,
+  ],
+])(
+  'an insert counts as stored if its trigger revives its row, or stores it unseen (%s)',
+  async (id, setup) => {
+    const { sql, write, send } = await field(`${JOBS}; ${setup}`, { conflicts: 'device-wins' });
+    expect(await send(write('PUT', id, { note: 'new' }))).toBeNull();
+    expect(await sql("SELECT id FROM jobs WHERE note = 'new'")).toEqual([{ id }]);
+  },
+);

@@ -284,13 +284,14 @@ async fn json_body<T: DeserializeOwned + Send + 'static>(
         return Err(too_large());
     }
     let late = |_| Reason::TooSlow.because("The request's body did not arrive in time");
-    let (mut bytes, began) = (Vec::new(), Instant::now());
-    loop {
-        let earned = shared.timeouts.request + TIME_PER_BYTE * bytes.len() as u32;
-        let wait = earned.saturating_sub(began.elapsed()).min(shared.timeouts.request);
-        let Some(frame) = tokio::time::timeout(wait, body.frame()).await.map_err(late)? else { break };
+    let latest = || tokio::time::Instant::now() + shared.timeouts.request;
+    let (mut bytes, mut deadline) = (Vec::new(), latest());
+    while let Some(frame) = tokio::time::timeout_at(deadline, body.frame()).await.map_err(late)? {
         let frame = frame.map_err(|_| Reason::BadRequest.because("The request's body is cut off"))?;
-        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+        let piece = frame.into_data().unwrap_or_default();
+        // A quick start saves no time for later, since the request holds a stream's place.
+        deadline = latest().min(deadline + TIME_PER_BYTE * piece.len() as u32);
+        bytes.extend_from_slice(&piece);
         if bytes.len() > limit {
             return Err(too_large());
         }

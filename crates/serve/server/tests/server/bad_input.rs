@@ -83,6 +83,24 @@ async fn a_large_request_may_take_longer_than_the_time_limit_while_it_keeps_comi
 }
 
 #[tokio::test]
+async fn a_request_that_starts_quickly_cannot_then_trickle() {
+    let mut options = options();
+    options.timeouts.request = Duration::from_millis(500);
+    let node = Node::start(options).await;
+    let body = json!({"parameters": {"padding": "x".repeat(1_000_000)}}).to_string();
+    let whole = request("POST /sync/stream", &token("ann"), &body);
+    let (start, rest) = whole.split_at(whole.len() - 100);
+    let mut socket = node.send(start).await;
+    for byte in rest.bytes() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        if socket.write_all(&[byte]).await.is_err() {
+            break;
+        }
+    }
+    assert_eq!(node.server.stats().refused.get("request_too_slow"), Some(&1));
+}
+
+#[tokio::test]
 async fn a_user_with_large_requests_is_refused_first_and_then_makes_way_for_others() {
     let mut options = options();
     options.limits.max_session_bytes = 4 << 20;
