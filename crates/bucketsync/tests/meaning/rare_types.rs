@@ -104,9 +104,8 @@ async fn a_form_whose_meaning_only_its_spelling_or_the_session_decides_is_refuse
 async fn what_a_declaration_adds_to_a_type_is_heeded_or_refused_on_mysql() {
     let refused = "price > 0.10; price + 1 > 1.1; name > 'а'; code LIKE '000%'; char_length(code) = 4";
     assert_eq!(agreement_with_mysql(refused).await, [None; 5]);
-    let served =
-        "price > 0; price = 5; CAST(price AS real) > 0.10; rate > 0.1; rate != 0.10; code = 7; name = 'я'";
-    assert_eq!(agreement_with_mysql(served).await, [Some(true); 7]);
+    let served = "price > 0; price = 5; price >= 4.5; CAST(price AS real) > 0.10; rate > 0.1; rate != 0.10; code = 7; name = 'я'";
+    assert_eq!(agreement_with_mysql(served).await, [Some(true); 8]);
 }
 
 #[tokio::test]

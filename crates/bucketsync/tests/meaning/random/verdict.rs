@@ -234,7 +234,12 @@ async fn compare<S: Source>(
     let is_its_json = |ours: &Json, theirs: Option<&str>| {
         case.request.query.starts_with("SELECT t.id, json_extract(") && theirs == Some(&ours.to_string())
     };
-    let agree = |ours, theirs| is_same(ours, theirs) || is_its_json(ours, theirs);
+    // It prints a `ZEROFILL` number with its zeros.
+    let is_filled = |ours: &Json, theirs: Option<&str>| {
+        case.request.query.contains(".filled")
+            && ours.as_u64().is_some_and(|it| theirs == Some(&format!("{it:04}")))
+    };
+    let agree = |ours, theirs| is_same(ours, theirs) || is_its_json(ours, theirs) || is_filled(ours, theirs);
     match served.rows.iter().find(|(id, ours)| !agree(ours, exact[*id].as_deref())) {
         Some((id, ours)) => {
             let theirs = exact[id].as_deref().unwrap_or("NULL");
@@ -273,8 +278,7 @@ fn is_same(ours: &Json, theirs: Option<&str>) -> bool {
         }
         ("t" | "true", ..) if ours.is_number() => text == "1",
         ("f" | "false", ..) if ours.is_number() => text == "0",
-        // MySQL prints a `ZEROFILL` number with its zeros.
-        (_, Ok(a), Ok(b)) => ours.is_number() && a == b,
+        (_, Ok(_), Ok(_)) => false,
         _ => text.parse().ok().zip(theirs.parse().ok()).is_some_and(|(a, b)| is_near(a, b)),
     }
 }

@@ -221,9 +221,9 @@ impl Sides<'_, '_, '_> {
     /// Whether the first side's declaration can decide the outcome. It cannot beside a constant that the column would hold exactly.
     fn is_compared_to_a_scale(self) -> bool {
         let is_double = self.a.of.column.is_some_and(|it| it.type_name.starts_with("double"));
-        let is_held = self.b.constant.is_some()
-            && self.b.of.sql.is_number()
-            && (is_double || self.b.of.sql == Sql::Integer);
+        let fits =
+            |number: f64| is_double || self.b.of.sql == Sql::Integer || f64::from(number as f32) == number;
+        let is_held = self.b.of.sql.is_number() && self.b.constant.map(as_real).is_some_and(fits);
         self.a.of.quirks.is_compared_otherwise && !(is_held && self.a.function.is_none())
     }
 
