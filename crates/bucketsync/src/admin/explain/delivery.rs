@@ -32,7 +32,7 @@ pub enum Delivery {
     /// The list of devices has a later checkpoint of its than any node remembers the connection of.
     Forgotten,
     Revoked {
-        is_emptied: bool,
+        is_emptied: Option<bool>,
     },
 }
 

@@ -153,7 +153,9 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     } else if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
         for (client, delivery) in &mut facts.deliveries {
             if revocations.covers(&id, client) {
-                *delivery = Delivery::Revoked { is_emptied: *delivery == Delivery::Emptied };
+                let is_known = *delivery != Delivery::MayBeEmptied;
+                let is_emptied = is_known.then_some(*delivery == Delivery::Emptied);
+                *delivery = Delivery::Revoked { is_emptied };
             }
         }
         facts.lacks_requests = has_silent_node && !matches!(basis, Basis::Given);

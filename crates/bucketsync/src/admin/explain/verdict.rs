@@ -135,7 +135,8 @@ impl Facts {
         match (&self.through, near_misses.first().map(|it| it.passed_over.first())) {
             (Some(bucket), _) if self.are_devices_revoked() => {
                 format!(
-                    "The user would get the row through {bucket}, but every known device of theirs is revoked."
+                    "The user would get the row through {bucket}, but every known device of theirs is revoked. \
+                     No device of theirs is known to have been sent it and to have kept it."
                 )
             }
             (Some(bucket), _) => {
@@ -190,8 +191,9 @@ impl Facts {
                 Delivery::Forgotten => {
                     "may or may not have it, since no node remembers the connection of its last checkpoint, as after a restart"
                 }
-                Delivery::Revoked { is_emptied: true } => "is revoked, and was sent the empty checkpoint that takes every row away",
-                Delivery::Revoked { is_emptied: false } => "is revoked, and is not known to have been told to delete its rows",
+                Delivery::Revoked { is_emptied: Some(true) } => "is revoked, and was sent the empty checkpoint that takes every row away",
+                Delivery::Revoked { is_emptied: None } => "may have been emptied. It is revoked, but its node is of an older release and does not say",
+                Delivery::Revoked { is_emptied: Some(false) } => "is revoked, and is not known to have been told to delete its rows",
                 Delivery::Unknown => "may or may not have it, since its request is not known",
             };
             Some(format!("Device {} {what}.", client.escape_debug()))
