@@ -9,3 +9,7 @@ out of the app's table, and its dry run said "Rows gained 50, Rows lost 0". The 
 gives the alias.
 
 **Test.** `a_renamed_table_leaves_the_app_unless_it_gets_its_former_name_as_an_alias`.
+
+**Open.** On MySQL the count is still wrong, and nothing says so. After `RENAME TABLE jobs TO tasks`, a config that reads `tasks` got "Rows
+gained 20, Rows lost 0", and the tablet lost 20. By reading, the table is there only missing, so the dry run has no present name to read it by.
+It should at least say that a missing table's rows were not counted.
