@@ -585,7 +585,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [With post-images, an update by pipeline left a field's old value in force](bugs/mongodb/bug-a-pipeline-update-kept-the-old-value.md) | Fixed | 0.5.1 |
 | [No change to a collection such as `jobs{2024}` arrived](bugs/mongodb/bug-braces-in-a-name-lost-every-change.md) | Fixed | 0.5.1 |
 | [Half of a transaction that MongoDB had lost was published](bugs/mongodb/bug-half-a-lost-transaction-was-published.md) | Fixed | 0.5.1 |
-| [On MongoDB, narrowing a join by a parameter makes a string match an ObjectId again](bugs/mongodb/bug-mongodb-narrowed-join-matches-an-objectid-again.md) | Open | |
+| [On MongoDB, narrowing a join by a parameter made a string match an ObjectId again](bugs/mongodb/bug-mongodb-narrowed-join-matches-an-objectid-again.md) | Fixed | 0.5.1 |
 | [On MongoDB, `nullif` of a claim matches nothing, so a denial by it withholds nothing](bugs/mongodb/bug-mongodb-nullif-of-a-claim-lifts-a-denial.md) | Fixed | 0.5.1 |
 | [On MongoDB, a reference that is stored in two types split its group](bugs/mongodb/bug-a-group-was-split-by-its-keys-spelling.md) | Fixed | 0.5.1 |
 | [On MongoDB, a `sub` that is a number had no order beside a field](bugs/mongodb/bug-a-numeric-user-id-had-no-order.md) | Fixed | 0.5.1 |
@@ -626,18 +626,18 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Restored disks undid the deploy that gave tags their meaning](bugs/several-sources/restore-read-grants-from-the-old-database.md) | Fixed | 0.5.1 |
 | [Undoing a refused deploy made the old config read a new directory](bugs/several-sources/undo-switched-to-the-new-directory.md) | Fixed | 0.5.1 |
 | [A row that the shards granted overtook the deletion of a tenant's home](bugs/several-sources/bug-a-row-overtook-the-deletion-of-a-home.md) | Fixed | 0.5.1 |
-| [A cold start waits only for the first source's hosts, so it follows a shard's old primary and takes published commits off tablets](bugs/several-sources/bug-cold-start-follows-a-shards-old-primary.md) | Open | |
-| [With several sources, a leader that alone cannot reach a source keeps the lead for good, and sync stops](bugs/several-sources/bug-leader-cut-off-from-a-source-keeps-the-lead.md) | Open | |
+| [A cold start followed a shard's old primary, and took published commits off tablets](bugs/several-sources/bug-cold-start-follows-a-shards-old-primary.md) | Fixed | 0.5.1 |
+| [A leader that alone could not reach one of several sources kept the lead for good](bugs/several-sources/bug-leader-cut-off-from-a-source-keeps-the-lead.md) | Fixed | 0.5.1 |
 | [Moves that overlapped starved a deploy](bugs/several-sources/bug-moves-that-overlapped-starved-a-deploy.md) | Fixed | 0.5.1 |
-| [Restored or empty disks forget that a shard was added or removed: tablets lose its rows, or get a removed source's back](bugs/several-sources/bug-restore-forgets-an-added-shard.md) | Open | |
-| [A restore of the disks silently undoes `sources remove`, and the removed shard's rows return to tablets](bugs/several-sources/bug-restore-undoes-sources-remove.md) | Open | |
-| [A new `publication` or `slot_name_prefix` for any source but the first is never taken up](bugs/several-sources/bug-shards-new-publication-is-never-taken-up.md) | Open | |
-| [A directory's standby that refuses the login, or a read-only directory, stops the rows of every shard](bugs/several-sources/bug-unconfirmed-directory-stops-every-shard.md) | Open | |
-| [Changes that give nobody access count as new grants: `unordered` no longer keeps rows flowing, and a shortened grant does not end (regressions)](bugs/several-sources/bug-changes-that-grant-nothing-wait-for-a-source.md) | Open | |
+| [Restored or empty disks forgot that a shard had been added](bugs/several-sources/bug-restore-forgets-an-added-shard.md) | Fixed | 0.5.1 |
+| [A restore of the disks undid `sources remove`](bugs/several-sources/bug-restore-undoes-sources-remove.md) | Fixed | 0.5.1 |
+| [A new `publication` or `slot_name_prefix` for any source but the first was never taken up](bugs/several-sources/bug-shards-new-publication-is-never-taken-up.md) | Fixed | 0.5.1 |
+| [A directory that might have a successor stopped the rows of every shard, and nothing said why](bugs/several-sources/bug-unconfirmed-directory-stops-every-shard.md) | Open | |
+| [Changes that gave nobody access waited as new grants do](bugs/several-sources/bug-changes-that-grant-nothing-wait-for-a-source.md) | Fixed | 0.5.1 |
 | [A new member gets a row that was never hers, if her tenant's home has just been misspelt or deleted](bugs/several-sources/bug-grant-beside-a-misspelt-home-leaks.md) | Fixed | 0.5.1 |
 | [With `tenants`, a new grant overtakes a ban in a shard that has a second tag](bugs/several-sources/bug-grant-skips-a-shard-that-has-a-second-tag.md) | Fixed | 0.5.1 |
-| [After a dead shard's tenant has moved, its new member still waits for the dead shard (regression)](bugs/several-sources/bug-grant-waits-for-a-shard-that-its-tenant-left.md) | Open | |
-| [Six new projects a second and a shard that is 0.5 s late starve a tablet, and `status` says Healthy (regression)](bugs/several-sources/bug-steady-grants-starve-a-reader-in-silence.md) | Open | |
+| [After a dead shard's tenant had moved, its new member still waited for the dead shard](bugs/several-sources/bug-grant-waits-for-a-shard-that-its-tenant-left.md) | Fixed | 0.5.1 |
+| [Six new projects a second and a shard that is 0.5 s late starved a tablet, and `status` said Healthy](bugs/several-sources/bug-steady-grants-starve-a-reader-in-silence.md) | Open | |
 | [A lifted ban overtook another shard's earlier ban](bugs/several-sources/bug-a-lifted-ban-overtook-another-shards-ban.md) | Fixed | 0.5.1 |
 | [Without `tenants`, a row that moves between shards can be missing or stale for a moment](bugs/several-sources/bug-a-row-that-moves-without-tenants-goes-missing.md) | Open | |
 | [A write checkpoint came before the rows of a tenant that had just got its home](bugs/several-sources/bug-a-write-checkpoint-passed-a-new-tenants-rows.md) | Fixed | 0.5.1 |
@@ -678,7 +678,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Adding a nullable column `id` took all rows but one off every tablet](bugs/schema-changes/bug-a-new-column-id-emptied-tablets.md) | Fixed | 0.5.1 |
 | [An id that was made of the key sent a masked value](bugs/schema-changes/bug-an-id-of-a-key-sent-a-masked-value.md) | Fixed | 0.5.1 |
 | [Ids that `*` made of keys collided between partitions](bugs/schema-changes/bug-ids-of-keys-collided-between-partitions.md) | Fixed | 0.5.1 |
-| [On MySQL, one ALTER that renames a key's column and shifts it holds tablets, and the advised deploy renames every row](bugs/schema-changes/bug-mysql-rename-of-a-shifted-key-holds.md) | Open | |
+| [On MySQL, one ALTER that renames a key's column and shifts it holds tablets, and the advised deploy renames every row](bugs/schema-changes/bug-mysql-rename-of-a-shifted-key-holds.md) | Fixed | 0.5.1 |
 
 ### Queries: bugs
 
@@ -741,7 +741,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [MySQL groups comparisons from the left](bugs/queries/bug-mysql-groups-comparisons-from-the-left.md) | Fixed | 0.5.1 |
 | [On MySQL, `TRIM(LEADING 'word' FROM …)` stripped letters, and gave a user other users' rows](bugs/queries/bug-mysqls-trim-of-a-word-stripped-letters.md) | Fixed | 0.5.1 |
 | [`done / nullif(total, 0.0)` was divided as integers](bugs/queries/bug-nullif-with-a-decimal-divided-as-integers.md) | Fixed | 0.5.1 |
-| [Seven forms over rare types and values still give other rows than the source](bugs/queries/bug-seven-rare-forms-that-still-differ.md) | Open | |
+| [Seven forms over rare types and values gave other rows than the source](bugs/queries/bug-seven-rare-forms-that-still-differ.md) | Open | |
 | [The advised cast emptied the tablets of users whose id is a number](bugs/queries/bug-the-advised-cast-emptied-tablets.md) | Fixed | 0.5.1 |
 | [The text of an `inet` lacked its mask](bugs/queries/bug-the-text-of-an-inet-lacked-its-mask.md) | Fixed | 0.5.1 |
 | [On MongoDB, ties between compound ids went by their text](bugs/queries/bug-ties-between-compound-ids-went-by-their-text.md) | Fixed | 0.5.1 |
@@ -755,7 +755,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A constant number and constant text were compared as in SQLite](bugs/queries/bug-constants-of-two-types-were-compared-as-in-sqlite.md) | Fixed | 0.5.1 |
 | [Ties at a limit went by the table's order of a key's columns](bugs/queries/bug-ties-went-by-the-tables-order-of-a-key.md) | Fixed | 0.5.1 |
 | [Totals for either of two claims shared an id](bugs/queries/bug-totals-of-two-claims-shared-an-id.md) | Fixed | 0.5.1 |
-| [Three gaps in the grants that follow MySQL's collation](bugs/queries/bug-gaps-in-grants-by-collation.md) | Fixed | 0.5.1 |
+| [Three gaps in the grants that follow MySQL's collation](bugs/queries/bug-gaps-in-grants-by-collation.md) | Open | |
 
 ### Deploys: bugs
 
@@ -784,11 +784,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A migration does not refit the active config, so a grant gives other rows and a denial misses, until the leader restarts](bugs/deploys/bug-config-is-not-refitted-after-a-migration.md) | Fixed | 0.5.1 |
 | [A deploy that changes `= 1` to `= true` never reaches the rows if it also edits another query of the stream](bugs/deploys/bug-deploy-misses-true-for-1-beside-another-edit.md) | Fixed | 0.5.1 |
 | [A valid config with a time window or an array of readers is refitted for ever: the deploy never ends, and a first start never gets ready](bugs/deploys/bug-deploy-never-ends-in-a-refit-loop.md) | Fixed | 0.5.1 |
-| [The dry run says that nobody gains or loses a row when `= 1` becomes `= true`, and the deploy then gives and takes rows](bugs/deploys/bug-dry-run-misses-true-for-1.md) | Open | |
-| [A rollback, or the deploy of a table's new name, forgets how ids are made, and empties tablets](bugs/deploys/bug-rollback-and-rename-forget-how-ids-are-made.md) | Open | |
+| [The dry run said that nobody gains or loses a row when `= 1` became `= true`](bugs/deploys/bug-dry-run-misses-true-for-1.md) | Fixed | 0.5.1 |
+| [A rollback, or the deploy of a table's new name, forgets how ids are made, and empties tablets](bugs/deploys/bug-rollback-and-rename-forget-how-ids-are-made.md) | Fixed | 0.5.1 |
 | [A pending mask did not cover a table that the outgoing `*` met for the first time](bugs/deploys/bug-pending-mask-missed-a-new-table.md) | Fixed | 0.5.1 |
 | [Two queries gave the rows of two tables one id](bugs/deploys/bug-two-queries-gave-two-rows-one-id.md) | Fixed | 0.5.1 |
-| [The dry run counted no loss for a deploy that empties a renamed table](bugs/deploys/bug-the-dry-run-counted-a-renamed-table-as-empty.md) | Fixed | 0.5.1 |
+| [The dry run counted no loss for a deploy that empties a renamed table](bugs/deploys/bug-the-dry-run-counted-a-renamed-table-as-empty.md) | Open | |
 | [The dry run counted a new shard's copies of rows as gains](bugs/deploys/bug-the-dry-run-counted-a-shards-copies-as-gains.md) | Fixed | 0.5.1 |
 | [The dry run missed new ids, and the release of a column that a pending mask kept back](bugs/deploys/bug-the-dry-run-gave-star-every-column.md) | Fixed | 0.5.1 |
 
@@ -912,8 +912,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A restore of Postgres in mid-transaction stopped sync until the app wrote](bugs/restores/bug-a-restore-in-mid-transaction-stopped-sync.md) | Fixed | 0.5.1 |
 | [Five seeds failed in disasters with several sources](bugs/restores/bug-five-seeds-of-several-sources.md) | Fixed | 0.5.1 |
 | [The record aborted the application's `pg_restore`](bugs/restores/bug-the-record-aborted-a-restore.md) | Fixed | 0.5.1 |
-| [On MySQL, a move to a clone hides a restore, even one for which `status` has already asked for `adopt`](bugs/restores/bug-mysql-failover-hides-a-restore.md) | Open | |
-| [`pg_restore --clean` of a whole dump still takes commits back with no `adopt`, in two ordinary setups](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
+| [On MySQL, a move to a clone hid a restore, even one for which `status` had asked for `adopt`](bugs/restores/bug-mysql-failover-hides-a-restore.md) | Fixed | 0.5.1 |
+| [A whole dump still took commits back with no `adopt`: on MySQL, and in two ordinary setups of Postgres](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
 | [bucketsync could release a commit that waited for a synchronous standby](bugs/restores/bug-a-wildcard-released-a-commit-that-asked-to-wait.md) | Fixed | 0.5.1 |
 | [An `adopt` that had not been taken up held for any later server of the same name](bugs/restores/bug-adopt-held-for-a-later-restore.md) | Fixed | 0.5.1 |
 
@@ -975,11 +975,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The deploy that a restore asks for changed what NULL means](bugs/upgrades/deploy-after-a-restore-changed-null.md) | Fixed | 0.5.1 |
 | [Restored disks brought back PowerSync's meaning of NULL](bugs/upgrades/restore-brought-back-the-old-null.md) | Fixed | 0.5.1 |
 | [A rollback changed what NULL means](bugs/upgrades/rollback-changed-the-meaning-of-null.md) | Fixed | 0.5.1 |
-| [Regression: an upgrade from 0.5.0 that outlasts MongoDB's oplog stops sync until `adopt`](bugs/upgrades/bug-mongodb-upgrade-past-the-oplog-needs-adopt.md) | Open | |
+| [Regression: an upgrade from 0.5.0 that outlasted MongoDB's oplog stopped sync until `adopt`](bugs/upgrades/bug-mongodb-upgrade-past-the-oplog-needs-adopt.md) | Fixed | 0.5.1 |
 | [Raising the revision shut out a cluster of 0.4.1](bugs/upgrades/bug-raising-the-revision-shut-out-0-4-1.md) | Fixed | 0.5.1 |
 | [Regression: the upgrade empties `owner = nullif(auth.user_id(), '0')` for a numeric `sub`](bugs/upgrades/bug-upgrade-empties-nullif-of-a-numeric-sub.md) | Open | |
-| [The upgrade holds tablets on a partitioned table whose ids cannot clash](bugs/upgrades/bug-upgrade-holds-partitions-whose-ids-cannot-clash.md) | Open | |
-| [The upgrade silently renames the rows of a partition whose columns are in another order](bugs/upgrades/bug-upgrade-renames-a-partitions-rows.md) | Open | |
+| [The upgrade holds tablets on a partitioned table whose ids cannot clash](bugs/upgrades/bug-upgrade-holds-partitions-whose-ids-cannot-clash.md) | Fixed | 0.5.1 |
+| [The upgrade silently renames the rows of a partition whose columns are in another order](bugs/upgrades/bug-upgrade-renames-a-partitions-rows.md) | Fixed | 0.5.1 |
 | [A config of 0.5.0 lost its meaning of `matches` at a rollback, or on empty disks](bugs/upgrades/bug-rollback-forgot-the-meaning-of-matches.md) | Fixed | 0.5.1 |
 | [The upgrade from 0.4.1 held tablets for a whole comparison, although no key had changed](bugs/upgrades/bug-upgrade-held-tablets-whose-keys-were-unchanged.md) | Fixed | 0.5.1 |
 | [The upgrade kept rows that a cast of `char(n)` had let through](bugs/upgrades/bug-upgrade-kept-rows-of-old-casts.md) | Fixed | 0.5.1 |
@@ -1042,7 +1042,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Lifted write checkpoints went back after a second loss](bugs/write-checkpoints/bug-lifted-write-checkpoints-went-back.md) | Fixed | 0.5.0 |
 | [A setting of our role hid that Postgres was read-only](bugs/write-checkpoints/bug-a-roles-setting-hid-a-fence.md) | Fixed | 0.5.1 |
 | [Beside two Postgres primaries, a write was confirmed and missing](bugs/write-checkpoints/bug-two-primaries-confirmed-unread-writes.md) | Fixed | 0.5.1 |
-| [With `tenants`, other users' write checkpoints pass the answer to a repeated request, so a write is confirmed before it arrives](bugs/write-checkpoints/bug-repeated-request-is-passed-by-other-users.md) | Open | |
+| [Other users' write checkpoints passed the answer to a repeated request](bugs/write-checkpoints/bug-repeated-request-is-passed-by-other-users.md) | Fixed | 0.5.1 |
 | [Following "Move to another server" confirmed writes that the nodes had not read](bugs/write-checkpoints/bug-the-move-runbook-confirmed-unread-writes.md) | Fixed | 0.5.1 |
 
 ### Uploads: bugs
@@ -1073,7 +1073,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A device's own photo hid another's](bugs/uploads/bug-a-devices-own-photo-hid-anothers.md) | Fixed | 0.5.1 |
 | [A row's hash kept edits from merging](bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) | Fixed | 0.5.1 |
 | [A reloaded row hid the office's edit](bugs/uploads/bug-a-reloaded-row-hid-the-offices-edit.md) | Fixed | 0.5.1 |
-| [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Fixed | 0.5.1 |
+| [Three tables on which a write went astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Fixed | 0.5.1 |
 | [A write that always timed out blocked its queue](bugs/uploads/bug-a-write-that-always-times-out-blocked-its-queue.md) | Fixed | 0.5.1 |
 | [The uploads' schema took a database's default rights, and its names](bugs/uploads/bug-the-schema-took-a-databases-defaults-and-names.md) | Fixed | 0.5.1 |
 | [A device's own trigger dropped its edit](bugs/uploads/bug-a-devices-own-trigger-dropped-its-edit.md) | Fixed | 0.5.1 |
@@ -1121,7 +1121,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`erase` passed over parts of the archive](bugs/erasure/bug-erase-passed-over-parts-of-the-archive.md) | Fixed | 0.4.1 |
 | [`erase` missed some read replicas](bugs/erasure/bug-erase-missed-replicas.md) | Fixed | 0.4.1, 0.5.0 |
 | [Restored voters forgot a read replica](bugs/erasure/bug-restored-voters-forgot-a-replica.md) | Fixed | 0.5.0 |
-| [`erase` says Done beside a replica that holds the row, once the voters' disks were lost and the record is then replaced](bugs/erasure/bug-erase-forgets-a-replica-after-a-move.md) | Open | |
+| [`erase` said Done beside a replica that held the row, once the voters' disks and then the record were lost](bugs/erasure/bug-erase-forgets-a-replica-after-a-move.md) | Fixed | 0.5.1 |
 | [`erase` asked for replicas that had signed off, and an uninstall failed on the sign-off](bugs/erasure/bug-erase-asked-for-replicas-that-had-signed-off.md) | Fixed | 0.5.1 |
 | [`erase` left a deleted user's key in the store and the archive, if her bucket had been held](bugs/erasure/bug-erase-kept-a-held-buckets-key.md) | Fixed | 0.5.1 |
 
