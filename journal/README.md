@@ -650,6 +650,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`teardown --config` could drop the slots of shards that were still in use](bugs/several-sources/bug-teardown-by-file-dropped-live-shards-slots.md) | Fixed | 0.5.1 |
 | [Every MySQL shard was matched by the first shard's collation](bugs/several-sources/bug-shards-took-the-first-shards-collation.md) | Fixed | 0.5.1 |
 | [A misspelt home holds the other tenants that its commit has moved](bugs/several-sources/bug-a-misspelt-home-holds-its-commits-other-tenants.md) | Open | |
+| [A repair beside moving tenants fails one seed](bugs/several-sources/bug-a-repair-beside-moves-fails-one-seed.md) | Open | |
 
 ### Schema changes: bugs
 
@@ -817,6 +818,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Wrong clocks gave rows out, and took them away](bugs/holds/bug-three-clocks-decided-grants.md) | Fixed | 0.4.1 |
 | [An outage during a hold leaves the table's new readers with no checkpoint](bugs/holds/bug-an-outage-in-a-hold-leaves-no-checkpoint.md) | Open | |
 | [Changes that only a copy can follow kept that copy from ever ending](bugs/holds/bug-steady-changes-kept-a-copy-from-ending.md) | Open | |
+| [A held tablet gets a checkpoint below one that was announced to it](bugs/holds/bug-a-held-tablet-gets-a-checkpoint-below-an-announced-one.md) | Open | |
 
 ### The store and disks: bugs
 
@@ -1171,6 +1173,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A node that the harness had killed went on writing](bugs/tests/bug-a-killed-node-went-on-writing.md) | Fixed | 0.5.1 |
 | [Tests that changed with the fixes of 0.5.1](bugs/tests/bug-tests-that-changed-with-the-fixes-of-0-5-1.md) | Fixed | 0.5.1 |
 | [The simulation's judges excused too much, and three times too little](bugs/tests/bug-the-simulations-excuses-were-too-wide.md) | Fixed | 0.5.1 |
+| [What the testers of the second pass found, and the tests that changed](bugs/tests/the-second-pass-of-0-5-1.md) | Fixed | 0.5.1 |
 
 ### Reviews of a release: bugs
 
