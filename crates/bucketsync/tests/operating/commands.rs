@@ -343,7 +343,13 @@ async fn a_promoted_replica_can_carry_on_alone_after_the_other_voters_are_lost()
     wait_for("the new voter to catch up", can_vote).await.unwrap();
     assert_has(&refused(promoted, &["voters", "recover"]).await, "nothing to recover from");
 
-    cluster.nodes()[..3].iter().for_each(Node::kill);
+    // The former voter goes on as a read replica, and one that dies without draining fails `verify`.
+    let is_replica =
+        async || (cluster.node(0).status().await.ok()?["cluster"]["role"] == "replica").then_some(());
+    wait_for("the former voter to follow the log", is_replica).await.unwrap();
+    cluster.node(0).wait_ready().await.unwrap();
+    cluster.node(0).stop().await.unwrap();
+    cluster.nodes()[1..3].iter().for_each(Node::kill);
     postgres.sql("UPDATE jobs SET title = 'after' WHERE id < 10; DELETE FROM jobs WHERE id = 10").unwrap();
     wait_for("recovery to be allowed", async || promoted.admin(&["voters", "recover"]).await.ok())
         .await
