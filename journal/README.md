@@ -650,7 +650,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`teardown --config` could drop the slots of shards that were still in use](bugs/several-sources/bug-teardown-by-file-dropped-live-shards-slots.md) | Fixed | 0.5.1 |
 | [Every MySQL shard was matched by the first shard's collation](bugs/several-sources/bug-shards-took-the-first-shards-collation.md) | Fixed | 0.5.1 |
 | [A misspelt home holds the other tenants that its commit has moved](bugs/several-sources/bug-a-misspelt-home-holds-its-commits-other-tenants.md) | Open | |
-| [A repair beside moving tenants fails one seed](bugs/several-sources/bug-a-repair-beside-moves-fails-one-seed.md) | Open | |
+| [A tenant's move writes old rows over a repair](bugs/several-sources/bug-a-repair-beside-moves-fails-one-seed.md) | Open | |
 
 ### Schema changes: bugs
 

@@ -93,3 +93,12 @@ The runs that showed them shared one machine three at a time, which may be the c
 | `--disasters --several` | 3,000 | 0 |
 | `--tenants --ingest`; `--several` | 1,500 each | 0 |
 | `--disasters`; `--ingest`; neither | 1,500; 1,000; 1,000 | 0 |
+
+A second cluster of eight such machines ran 12,600 new seeds at bdc393cc, which has the fixes of restores and waits, for 14 core-hours. [Three failed](../bugs/restores/bug-three-new-seeds-with-disasters.md).
+
+| Mix | Seeds | Failed |
+| --- | --- | --- |
+| `--disasters --tenants` | 3,200 | 1 |
+| `--disasters --several` | 1,800 | 1 |
+| `--disasters` | 2,800 | 1 |
+| `--ingest --tenants`; `--ingest`; `--tenants` | 1,600 each | 0 |
