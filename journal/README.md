@@ -918,6 +918,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A whole dump still took commits back with no `adopt`: on MySQL, and in two ordinary setups of Postgres](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
 | [bucketsync could release a commit that waited for a synchronous standby](bugs/restores/bug-a-wildcard-released-a-commit-that-asked-to-wait.md) | Fixed | 0.5.1 |
 | [An `adopt` that had not been taken up held for any later server of the same name](bugs/restores/bug-adopt-held-for-a-later-restore.md) | Fixed | 0.5.1 |
+| [Three new seeds with disasters fail](bugs/restores/bug-three-new-seeds-with-disasters.md) | Open | |
 
 ### The archive: bugs
 
@@ -1174,6 +1175,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Tests that changed with the fixes of 0.5.1](bugs/tests/bug-tests-that-changed-with-the-fixes-of-0-5-1.md) | Fixed | 0.5.1 |
 | [The simulation's judges excused too much, and three times too little](bugs/tests/bug-the-simulations-excuses-were-too-wide.md) | Fixed | 0.5.1 |
 | [What the testers of the second pass found, and the tests that changed](bugs/tests/the-second-pass-of-0-5-1.md) | Fixed | 0.5.1 |
+| [A removed voter raced its kill](bugs/tests/bug-a-removed-voter-raced-its-kill.md) | Fixed | 0.5.1 |
 
 ### Reviews of a release: bugs
 
