@@ -22,3 +22,7 @@ The testers of the fixes also read each old test that had changed.
 
 The simulation's digests were recorded again four times. Each time the cause was inferred from the change, and not isolated.
 Most new tests of restores, queries and ids were not seen to fail on the old code. The testers' scripts for the same bugs were.
+
+The first full run of the merged fixes failed three tests: [a race in one](bug-a-removed-voter-raced-its-kill.md), [a twice split vote](../cluster/bug-two-voters-split-the-vote-twice.md), and `a_move_costs_no_op_although…`.
+That last test waits for a write checkpoint while a tenant's home is misspelt, under a query that gives every tenant's rows to everyone. Such a checkpoint could pass a write, and is now withheld. The test's query now
+names its buckets by tenant, for which the checkpoint is still answered. Its steps and assertions are the same.

@@ -16,6 +16,7 @@ use crate::consensus::election_timeout::{FAR, Since, staggered, wait};
 use crate::consensus::voter::Voter;
 use crate::peer::{Peers, Reply, Request, TrafficClass};
 use crate::tasks::Tasks;
+use crate::types::id_of;
 
 const CHECK: Duration = Duration::from_millis(25);
 /// A term whose leader has lasted this long has not failed.
@@ -137,6 +138,11 @@ async fn stand_when_leaderless(
         let others = voter.other_voters();
         let range = wait(since, others.iter().map(|name| detector.lateness(name)).min().unwrap_or_default());
         let distance = others.iter().filter_map(|name| detector.distance(name)).min().unwrap_or_default();
+        // Rivals that have split a vote take turns however near they are, so that they do not split the next.
+        let vote = voter.vote();
+        let has_stood = !vote.committed && vote.leader_id.voted_for == id_of(voter.name());
+        let distance =
+            if has_stood && matches!(since, Since::Vote { .. }) { distance.max(FAR) } else { distance };
         let lost = voter.leader_watch().last_leader();
         let earlier = others.iter().filter(|&name| name < voter.name() && Some(name) != lost.as_ref());
         let range = staggered(range, since, distance, earlier.count() as u32);

@@ -19,8 +19,12 @@ sources:
 "#;
 
 async fn start() -> Vec<Rig> {
+    start_with("SELECT * FROM jobs").await
+}
+
+async fn start_with(query: &str) -> Vec<Rig> {
     let rigs = sources(&[("directory", DIRECTORY), ("default", JOBS), ("default", JOBS)]).await;
-    rigs[0].deploy(&(streams(&["SELECT * FROM jobs"]) + TENANTS)).await;
+    rigs[0].deploy(&(streams(&[query]) + TENANTS)).await;
     rigs
 }
 
@@ -56,7 +60,8 @@ async fn reuse_a_partitions_name(after_the_rename: &str) {
 
 #[tokio::test]
 async fn a_move_costs_no_op_although_the_old_partition_is_dropped() {
-    let rigs = start().await;
+    // A write checkpoint is answered during a stuck move only if each bucket is one tenant's.
+    let rigs = start_with("SELECT * FROM jobs WHERE org = CAST(auth.parameter('org') AS integer)").await;
     assert_years(&rigs[0], "0 0 0").await;
     let puts = || {
         Vec::from_iter(
