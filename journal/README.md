@@ -864,6 +864,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [An ephemeral replica between feeders kept its disk](bugs/cluster/bug-an-ephemeral-replica-between-feeders-kept-its-disk.md) | Fixed | 0.5.0 |
 | [A known read replica with a new disk waited for the source](bugs/cluster/bug-a-replaced-replica-waited-for-the-source.md) | Fixed | 0.5.1 |
 | [Voters elected leaders for ever beside the record of another owner](bugs/cluster/bug-voters-elected-for-ever-beside-another-owner.md) | Fixed | 0.5.1 |
+| [Two voters split the vote twice](bugs/cluster/bug-two-voters-split-the-vote-twice.md) | Fixed | 0.5.1 |
 
 ### Restores and cold starts: bugs
 
