@@ -1,47 +1,42 @@
-# A tenant's move writes old rows over a repair, after the stream has left a huge commit to that repair
+# A tenant's move wrote old rows over a repair, after the stream had left a huge commit to that repair
 
 **Found by** the simulation, at 19f12701: `bucketsync-simulation --ingest --tenants --seed 99300000155`. A model traced it with temporary prints.
 
 ## How it showed
 
-"Of source s1, checkpoint 5.000000223 has the rows of no commit from 591 on". The product is wrong, and the judge is right.
+The first checkpoint after the hold served tenant 1 a part of commit 714 of `items`. Row 2, which that commit deletes, was still there. Row 21, which it moves to
+tenant 2, was still served to tenant 1. Nothing was due to put them right, since both the repair and the move had ended.
 
-That checkpoint, the first after the hold, serves tenant 1 a part of commit 714 of `items`:
+## Cause
 
-| Row | Commit 714 | Served |
+1. `items` needed a repair while tenant 1 moved to s1. Both took a snapshot. The move's lacked commit 714, and the repair's had it.
+2. That commit was large, and came spooled. The stream dropped its changes to `items`, because the repair would bring them. It asked only about the repair, and touched no row.
+3. The move took each untouched row of its snapshot to be as new as the stream, and so wrote four rows as they had been before that commit.
+4. Where the move came first, it had the repair leave the row alone. Where it came second, it wrote over the repair's row.
+
+A table can have three kinds of read at once: a copy, moves, and a fetch by key. Each place that skipped a change had to remember all three, and these did not:
+
+| Place | Forgot | Needs |
 | --- | --- | --- |
-| 16, 23 | Moves them to tenant 1 | Right |
-| 2 | Deletes it | Still there |
-| 21 | Moves it to tenant 2 | Still served to tenant 1 |
+| A spooled commit that is left to a repair | Moves and the fetch | A lone shard with tenants, or any source with incomplete rows |
+| A row that the source changed without saying how, left to a repair | Moves | Tenants on MySQL or MongoDB |
+| An update of columns that no query reads | Moves | Nothing went wrong, but only because a move reads each heap in one piece, and so starts it again under a renewed snapshot |
 
-Nothing is due to put rows 2 and 21 right, since both the repair and the move have ended.
+By reading, 0.5.0 has the first two. Only the simulation has shown the first, and only a unit test the second.
 
-## The cause (proved)
+## Fix
 
-1. `items` needs a repair while tenant 1 moves to s1. Both ask for a snapshot at 9024 ms. The move's lacks commit 714, and the repair's has it.
-2. Commit 714 (position 0/1BEE) is large, and comes spooled. At 9084 ms `offer_spooled` (`pipeline/deferral/set_aside.rs`) drops its changes to `items`, since `will_cover` says that the repair will bring them. That asks only about the table's copy. No row is noted as touched, for any reconciliation.
-3. The move takes each untouched row of its snapshot to be as new as the stream. So it writes rows 2, 21, 28 and 29 as they were before that commit.
-4. The repair does not put them right. Where the move comes first (2, 21, 28), `touch_fetched` has the repair leave the row alone. Where it comes second (29), it writes over the repair's row.
+A change that touches no row ends every read of its table whose snapshot lacks it. `reconcile/changes.rs` holds that rule at the two places where changes come in.
+After each single change, the stream looks whether a row was touched, whatever code dealt with the change. So a future shortcut that forgets a read costs a new snapshot, and no wrong row.
+A spooled commit can be dropped only through `leave_to_copy`, which ends the other reads as it answers. The second and third places now touch their rows, so that they start nothing again.
 
-So the guess about `touch_fetched` was half right: it keeps the old rows, but a change to it alone would not save row 29. The frozen rows and the two stuck tenants play no part. Unpublishing the table matters only as the reason for the repair.
+**Rejected.** Ending all older moves and fetches when a repair begins to read. That needs no help from the stream, but is too late for a fetch: it can end before the repair begins, and
+the repair leaves its row alone if a later commit has touched that row.
 
-## Whether 0.5.0 can have it
+**Cost.** A move takes one more snapshot and read for each such commit. A table's incomplete rows are given up to the repair. While a move reads a table, updates of unread columns are evaluated.
+Each change costs one comparison of two integers.
 
-Yes, by reading the code; 0.5.0 was not run. 2c2c0f79 has the same `will_cover`, the same branch in `offer_spooled`, and the same `touch_fetched` after a move's write.
+## Tests
 
-A move meets this only at a source that shares its tags with no other, such as a lone shard: `allows_deferrals` is false for the others. It has been seen only in the simulation.
-
-## The proposed fix
-
-**Open.** This was found too late to be tested, and is not merged.
-
-When `offer_spooled` drops a table's changes, it should call `outdate_snapshot_of` for each table in `copied`, as it already does for a truncated one. That ends each move whose snapshot lacks the commit, and any fetch of incomplete rows. The move begins again under a new snapshot.
-
-With the fix, the run goes as before until the commit is dropped at 9084 ms. The move then takes a new snapshot, and the seed passes. The same build with the call turned off fails with the first digest. No other seed or test was run, and the fix adds no test.
-
-It costs a move one more snapshot and read for each such commit. If the table has incomplete rows, they are given up to the copy, which then begins again. It had read nothing yet.
-
-## The same mistake elsewhere (guessed, from reading)
-
-- A fetch of incomplete rows also writes from its own snapshot and calls `touch_fetched`. So it could go wrong in the same way with no tenants, and with one source. That fix covers this.
-- `Copies::refetch` (`reconcile/refetch.rs`) returns before `self.touch` if a row `is_left_to_copy`. A move that is reading an older snapshot is then not told of that row. That fix does **not** cover this. Touching the key before that return should do, as `prepare_and_write` does when `fill_holes` leaves a row to the copy.
+- `scenarios::repairs` in the simulation commits after each snapshot, while a move begins again beside a repair. It failed without the fix. Two earlier forms did not: under steady large commits the next one heals the rows, and unless the move is made to begin again, the repair always has the older snapshot.
+- `reconcile::changes::tests` has one test for each way. All but that of the new check were seen to fail without the fix.

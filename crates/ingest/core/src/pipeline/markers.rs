@@ -329,7 +329,7 @@ impl Markers {
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
             return Ok(MarkerOutcome::Passed(self.passed.1));
         };
-        super::time::check_clocks(writer, rules, writer.now.instant - sent);
+        super::time::check_clocks(writer, copies, rules, writer.now.instant - sent);
         let due = || self.waiting.iter().take_while(|(first, _)| *first <= number).map(|(_, waiter)| waiter);
         let is_serving = recorder.is_serving(writer);
         let catches_up = !is_serving && due().any(|it| matches!(it, Waiter::CatchUp));

@@ -53,7 +53,7 @@ mod requests;
 mod row;
 mod source;
 mod stream;
-mod time;
+pub(crate) mod time;
 mod tracker;
 mod turns;
 mod waits;

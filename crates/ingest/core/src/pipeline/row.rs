@@ -83,7 +83,10 @@ impl RowWriter {
         is_new: bool,
     ) -> Result {
         let Some((mut change, outputs)) = prepared else {
-            if layout.changes_nothing_needed(row.old, row.new) && is_in_step(writer, layout) {
+            if layout.changes_nothing_needed(row.old, row.new)
+                && is_in_step(writer, layout)
+                && !copies.is_copying(layout.table)
+            {
                 return Ok(());
             }
             return self.prepare_and_write(writer, copies, layout, row);

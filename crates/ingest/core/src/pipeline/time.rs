@@ -9,6 +9,7 @@ use bucketsync_model::{SourceTime, unix_micros};
 use bucketsync_rules::{Definition, DefinitionKind};
 
 use crate::index::record::DefinitionId;
+use crate::reconcile::Copies;
 use crate::rows::rules::Rules;
 use crate::writer::SourceWriter;
 
@@ -46,7 +47,7 @@ pub fn is_awaited(writer: &SourceWriter, rules: &Rules) -> bool {
 }
 
 /// Compares the clocks, at a marker that we sent this long ago.
-pub fn check_clocks(writer: &mut SourceWriter, rules: &Rules, age: Duration) {
+pub fn check_clocks(writer: &mut SourceWriter, copies: &mut Copies, rules: &Rules, age: Duration) {
     let Some(source) = writer.intake().source_clock else { return };
     let ours = writer.now.unix.as_micros() as i64;
     let agree = (ours - age.as_micros() as i64 - MAX_LAG..=ours + MAX_LEAD).contains(&source);
@@ -59,7 +60,7 @@ pub fn check_clocks(writer: &mut SourceWriter, rules: &Rules, age: Duration) {
     writer.report_source_time(SourceTime { earliest: source.min(ours), latest: latest.max(floor) });
     hold(writer, if agree { BTreeSet::new() } else { served_by_the_clock(rules) }, source - ours);
     if agree && source.max(ours) + MAX_SETBACK < writer.progress().clock {
-        set_back(writer, rules, source.min(ours));
+        set_back(writer, copies, rules, source.min(ours));
     }
 }
 
@@ -70,20 +71,14 @@ fn hold(writer: &mut SourceWriter, held: BTreeSet<DefinitionId>, lead: i64) {
     }
 }
 
-/// The row index forgets rows whose time is over, so only a copy can bring them back.
-fn set_back(writer: &mut SourceWriter, rules: &Rules, now: i64) {
+/// The row index forgets rows whose time is over, so only a copy that has yet to write any can bring them back.
+fn set_back(writer: &mut SourceWriter, copies: &mut Copies, rules: &Rules, now: i64) {
     writer.progress_mut().clock = now;
     let timed = ids(rules, Definition::reads_clock);
-    if timed.is_empty() {
-        return;
-    }
-    for (_, table) in writer.source_mut().tables.iter_mut() {
-        if rules.readers(table.names()).any(|reader| timed.contains(&reader.id)) {
-            table.require(
-                rules.urgency_of_fault(table),
-                "the clocks of the source and the leader have gone back",
-            );
-        }
+    let tables = writer.source().tables.iter();
+    let tables = tables.filter(|(_, it)| rules.readers(it.names()).any(|reader| timed.contains(&reader.id)));
+    for id in Vec::from_iter(tables.map(|(id, _)| *id)) {
+        copies.lose_track(writer, id, "the clocks of the source and the leader have gone back");
     }
 }
 

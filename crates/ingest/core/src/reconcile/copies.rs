@@ -14,13 +14,12 @@ use super::incomplete::Incomplete;
 use super::precedence::{Precedence, PutOff};
 use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{ReconciliationId, Start, TableStep};
-use super::touched::Write;
 use super::trace::Trace;
 use super::verify::Verification;
 use crate::api::request::Responder;
 use crate::rows::rules::Rules;
 use crate::stop::Stop;
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::CopyReason;
 use crate::writer::SourceWriter;
 use crate::{CopyStatus, Refusal};
 
@@ -70,6 +69,8 @@ pub struct Copies {
     pub(super) verifications: VecDeque<Verification>,
     /// The transaction that the stream began last.
     pub(super) transaction: Option<CommitId>,
+    /// How often a row has been touched.
+    pub(super) touches: u64,
     /// What is left of a step for which the log had no room.
     pub(super) unfinished: Option<(ReconciliationId, TableId, TableStep)>,
     /// False if a table may [linger](crate::table::SyncedTable::lingers).
@@ -221,25 +222,6 @@ impl Copies {
         true
     }
 
-    /// Notes that the stream's transaction has written a row.
-    pub fn touch(&mut self, key: Key, write: Write) {
-        for reconciliation in
-            self.reconciliations.values_mut().filter(|reconciliation| !reconciliation.is_refetch())
-        {
-            let is_in_snapshot = reconciliation.holds(self.transaction);
-            if let Some(table) =
-                reconciliation.tables.get(&key.table()).filter(|table| table.read_before.is_none())
-            {
-                reconciliation.touched.note(table.notes, key, write, is_in_snapshot);
-            }
-        }
-    }
-
-    /// Whether a copy counts on being told of every row that is written, since a row moves even if no value changes.
-    pub fn is_copying(&self, id: TableId) -> bool {
-        self.copy_of(id).is_some_and(|(reconciliation, _)| matches!(reconciliation.purpose, Purpose::Copy))
-    }
-
     /// Whether a copy has yet to read all of a table for definitions that are not served.
     pub fn is_extending(&self, writer: &SourceWriter) -> bool {
         let copies = self.reconciliations.values().filter(|it| matches!(it.purpose, Purpose::Copy));
@@ -252,19 +234,6 @@ impl Copies {
     /// Whether a copy, a move or a verification has the table.
     pub fn is_reading(&self, id: TableId) -> bool {
         self.reconciliations.values().any(|it| !it.is_refetch() && it.tables.contains_key(&id))
-    }
-
-    /// Whether the table's readers wait for a copy of all of it, whose snapshot has the stream's transaction or is yet to be taken.
-    pub fn will_cover(&self, writer: &SourceWriter, id: TableId) -> bool {
-        let is_due = |it: &SyncedTable| {
-            it.needs_whole_copy() && it.need_urgency() >= Some(self.rules.urgency_of_fault(it))
-        };
-        writer
-            .source()
-            .tables
-            .get(&id)
-            .is_some_and(|it| is_due(it) || it.deferral.is_some_and(|it| it.is_void))
-            && self.copy_of(id).is_none_or(|(reconciliation, _)| reconciliation.holds(self.transaction))
     }
 
     /// It changes whenever a reconciliation starts or ends.

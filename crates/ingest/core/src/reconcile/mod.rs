@@ -16,6 +16,7 @@
 //! | File | Job |
 //! | --- | --- |
 //! | `copies` | The reconciliations under way, and what they ask of the stream |
+//! | `changes` | How each of them learns of every change that its snapshot lacks |
 //! | `schedule` | Starts reconciliations, and takes tables out of them |
 //! | `reconciliation`, `touched` | One reconciliation's state |
 //! | `step`, `steps` | What its reader in the driver sends, and how that is applied |
@@ -29,6 +30,7 @@
 //! | `audit` | How such a reconciliation checks links, groups and totals |
 
 mod audit;
+mod changes;
 mod copies;
 mod incomplete;
 mod migration;

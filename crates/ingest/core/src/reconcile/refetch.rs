@@ -130,11 +130,11 @@ impl Copies {
         let (key, urgency) = (layout.key(&fields), self.rules.urgency_of_fault(table));
         let is_left_to_copy =
             self.copy_of(id).is_none() && table.needs_whole_copy() && table.need_urgency() >= Some(urgency);
+        self.touch(key, Write::Put);
         if is_left_to_copy && !self.incomplete.contains(key) {
             return Ok(());
         }
         writer.migrate_record(layout, key)?;
-        self.touch(key, Write::Put);
         let since = match self.refetch_of(id).is_some_and(|it| !it.holds(self.transaction)) {
             true => SinceSnapshot::TooNew,
             false => SinceSnapshot::Unchanged,

@@ -45,6 +45,8 @@ pub use self::earlier_records::EarlierRecords;
 use self::grants::Grants;
 pub use self::moves::{Home, Move, Moves, Stage, Tenants};
 pub use self::rival_totals::is_listing;
+#[cfg(test)]
+pub use self::rows::tests::open as open_for_tests;
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
 use self::touches::{Opening, Touches};

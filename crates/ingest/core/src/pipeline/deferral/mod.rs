@@ -212,7 +212,7 @@ impl Deferrals {
         let is_deferred = self.tables.contains_key(&id);
         if !is_deferred && !is_slow || !layout.has_key() {
             return Ok(Route::Apply);
-        } else if is_needless(writer, layout, row) {
+        } else if is_needless(writer, layout, row) && !copies.is_copying(id) {
             return Ok(Route::Taken);
         }
         let change = layout.change(row.old, row.new)?;

@@ -123,14 +123,13 @@ impl Deferrals {
         spooled: &Spooled,
         is_possible: bool,
     ) -> Result<Turn> {
-        let (mut layouts, mut copied, mut taken) = (Layouts::default(), Vec::new(), Vec::new());
+        let (mut layouts, mut truncated, mut taken) = (Layouts::default(), Vec::new(), Vec::new());
         let mut is_possible = is_possible && !writer.may_be_replay() && writer.allows_deferrals();
         for table in spooled.tables.iter().take_while(|_| is_possible).copied().collect::<Vec<_>>() {
             match readings.get(tracker, writer, table.id)? {
                 Reading::Follow(layout) if !table.is_large && !self.set_aside.has(layout.table) => continue,
-                Reading::Follow(layout) if table.is_truncated || copies.will_cover(writer, layout.table) => {
-                    copied.push((layout.table, table.is_truncated))
-                }
+                Reading::Follow(layout) if table.is_truncated => truncated.push(layout.table),
+                Reading::Follow(layout) if copies.leave_to_copy(writer, layout.table) => {}
                 Reading::Follow(layout) => {
                     is_possible &= self.may_defer(writer, copies, rows.rules(), &layout)
                         && !tracker.checks_changes(writer, &layout, table.id);
@@ -151,7 +150,7 @@ impl Deferrals {
         } else if layouts.values().any(|it| self.catch_up.is_serving(it.table, now)) {
             return Ok(Turn::Undecided);
         }
-        for (id, _) in copied.into_iter().filter(|(_, is_truncated)| *is_truncated) {
+        for id in truncated {
             copies.lose_track(writer, id, "it was truncated");
             writer.void_deferral(id, "it was truncated");
         }

@@ -72,6 +72,7 @@ impl StreamReader {
                         migrate_records(writer, &layout, row)?;
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
+                        let touches = copies.touches();
                         if tracker.check_change(writer, copies, &layout, row)? {
                             let (rules, change) = (self.rows.rules(), (&*layout, row));
                             match self.deferrals.route(
@@ -100,6 +101,7 @@ impl StreamReader {
                                 }
                             }
                         }
+                        copies.account_for(writer, &layout, row, touches)?;
                         None
                     }
                 };
