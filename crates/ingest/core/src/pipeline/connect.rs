@@ -104,13 +104,15 @@ impl Connecting<'_> {
         let SourcePipeline { vetting, down_since, .. } = &self.pipeline.sources[self.id];
         let unread_for =
             down_since.filter(|_| vetting.has_followed).map(|it| self.pipeline.writer.now.instant - it);
-        let mut is_overruled = false;
+        let (mut is_overruled, mut has_lost_epoch) = (false, false);
         let ceiling = |it: &Option<Reservations>| it.as_ref().map(|it| it.id_ceiling);
         let has_later_ids = ceiling(&facts.reservations) >= ceiling(&recorded.reservations);
         let (writer, vetting) =
             (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
         let origin = vetting.judge_source(writer, facts, unread_for, |evidence| {
             let epoch = judge(facts, evidence)?;
+            has_lost_epoch =
+                is_cold_start && evidence.recorded.is_some_and(|it| it.epoch > evidence.known.epoch);
             // These disks are old, and an operator has since adopted this very server. That a later leader has accepted it is not
             // enough, since its disks may have been older still. Nor does the epoch alone show the order: a backup from a branch that
             // was given up can have a higher one. But op ids go on rising from one branch to the next.
@@ -121,6 +123,7 @@ impl Connecting<'_> {
             is_overruled = objection.is_some() && is_accepted;
             objection.filter(|_| !is_accepted).map_or(Ok(epoch), Err)
         });
+        vetting.has_lost_epoch = has_lost_epoch;
         // The problem that is reported, or withdrawn, makes the entry that stores this.
         let (is_adopted, intake) = (vetting.has_adopted(facts), writer.intake_mut());
         last_change.was_missed &= origin.is_err();

@@ -35,6 +35,8 @@ pub struct Vetting {
     pub is_newcomer: bool,
     /// Whether this term has had a session with it.
     pub has_followed: bool,
+    /// Whether a log that has been lost began a later epoch. The slot may be one that it made, on another history of the source.
+    pub has_lost_epoch: bool,
 }
 
 impl Vetting {
@@ -156,6 +158,9 @@ impl Vetting {
         self.refused = None;
         match self.adopted.take().is_some() {
             true => Some("an operator adopted another database"),
+            false if self.has_lost_epoch => {
+                Some("the source was replaced or restored after these disks had read it")
+            }
             false if has_new_prefix => Some("the slot prefix was changed"),
             false => is_upgraded.then_some("Postgres was upgraded"),
         }
