@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::judge::Repertoire;
-use crate::network::address;
+use crate::network::{address, node_named};
 use crate::node::{Disks, Process};
 use crate::postgres::Postgres;
 use crate::postgres::database::UPLOADER;
@@ -41,6 +41,14 @@ enum Advice {
     DeployFirst,
 }
 
+/// One node's time as the leader.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Term {
+    node: usize,
+    process: u64,
+    number: u64,
+}
+
 pub struct Operator {
     rng: SmallRng,
     /// The first is the config in the nodes' file.
@@ -48,6 +56,11 @@ pub struct Operator {
     repertoire: Repertoire,
     /// What the last look found. It acts on what it sees twice.
     advice: Option<Advice>,
+    /// The term at the last look, and when it was first seen.
+    term: Option<(Term, u64)>,
+    /// The sources at which a standby that had just been restarted has been promoted, each with the term that was reading it then. To any
+    /// other term, the standby of a restored backup looks the same.
+    new_standbys: Vec<(usize, Option<Term>)>,
     /// The highest write checkpoint that has been answered, and when it was asked for.
     last_write: Arc<Mutex<(u64, u64)>>,
 }
@@ -57,7 +70,8 @@ impl Operator {
         let (mut rng, repertoire) =
             (SmallRng::seed_from_u64(seed.rotate_left(17)), Repertoire::new(seed, topology, sources));
         let deploys = vec![Deploy { config: repertoire.draw(&mut rng), at: 0 }];
-        Self { rng, deploys, repertoire, advice: None, last_write: Arc::default() }
+        let (advice, term, new_standbys, last_write) = Default::default();
+        Self { rng, deploys, repertoire, advice, term, new_standbys, last_write }
     }
 }
 
@@ -86,6 +100,20 @@ impl World {
         self.nodes[self.leader()?].process.as_ref()
     }
 
+    fn term(&self) -> Option<Term> {
+        let (node, process) = self.leader().zip(self.leading_process())?;
+        let number = process.workload.cluster.leadership().borrow().as_ref()?.term();
+        Some(Term { node, process: process.id, number })
+    }
+
+    /// The standby that has just been promoted had been restarted just before.
+    pub fn make_standby_new(&mut self, source: usize) {
+        let server = &mut self.around.sources[source].lock();
+        server.make_standby_new();
+        let reader = self.operator.term.filter(|(term, since)| server.past.is_followed_by(term.node, *since));
+        self.operator.new_standbys.push((source, reader.map(|(term, _)| term)));
+    }
+
     pub fn ingest_status(&self) -> Option<Status> {
         let process = self.leading_process()?;
         process.inside(|_| Some(process.workload.handle()?.status()))
@@ -103,19 +131,25 @@ impl World {
 
     /// Runs `adopt` or `deploy` if the leader's `status` asks for that.
     pub fn answer_leader(&mut self) {
-        let status = self.ingest_status();
+        let (status, term) = (self.ingest_status(), self.term());
+        let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
+        let Operator { term: seen, new_standbys, .. } = &mut self.operator;
+        *seen = term.map(|term| seen.filter(|it| it.0 == term).unwrap_or((term, self.now)));
+        new_standbys
+            .retain(|(source, _)| has_lost_disks || !self.around.sources[*source].lock().past.is_settled());
         let advice = status.as_ref().and_then(|it| advice_in(it, &self.around.sources));
         let is_lasting = std::mem::replace(&mut self.operator.advice, advice) == advice;
         let (Some(advice), Some(status), true) = (advice, status, is_lasting) else { return };
         let source = if let Advice::Adopt(source) = advice { source } else { FIRST };
-        let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
+        let has_missed_promotion = self.operator.new_standbys.iter().any(|it| it.0 == source && it.1 != term);
         let (branch, may_have_lost, has_seemed_restored) = {
             let server = self.around.sources[source].lock();
             let past = &server.past;
             let may_have_lost = past.forgot_at.is_some()
-                || past.has_lacked_readers_slot
+                || past.has_lacked_readers_slot && has_lost_disks
                 || past.has_copied_old_primary
-                || past.has_promoted_new_standby;
+                // A slot is proof, unless old disks know another.
+                || has_missed_promotion && (server.slots.is_empty() || has_lost_disks);
             let is_open = has_lost_disks || !past.is_settled();
             (server.branch(), may_have_lost && is_open, past.has_seemed_restored && is_open)
         };
@@ -297,18 +331,29 @@ impl World {
         }
     }
 
-    /// If every voter is empty and lists only itself, and the record may be a copy, then each is just like a staging node on
-    /// a dump of production. It must call nobody, so its `--peers` has to be corrected as it asks.
+    /// If a node is empty and lists only itself, and the record may be a copy, then it is just like a staging node on a dump of
+    /// production. It must call nobody. So its `--peers` has to be corrected as it asks, if no log names it either: because every voter
+    /// is such a node, or because it is a learner that only the record names.
     fn correct_peers(&mut self) {
         let asks = |&at: &usize| {
             let reason = self.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
             self.nodes[at].has_listed_only_itself
                 && reason.is_some_and(|it| it.contains("list those in --peers"))
         };
-        let may_be_copy = self.record().is_some_and(|it| it.may_be_copy);
-        if may_be_copy && self.excuses.voters.iter().all(asks) {
+        let is_awaited = |&at: &usize| {
+            let words = format!("{} to take part", address(at));
+            self.processes().any(|(_, it)| it.status().waiting_for.is_some_and(|it| it.starts_with(&words)))
+        };
+        let Some(record) = self.record().filter(|it| it.may_be_copy) else { return };
+        let nodes = match self.excuses.voters.iter().all(asks) {
+            true => Vec::from_iter(self.excuses.voters.iter().copied()),
+            false => {
+                record.learners.iter().map(|it| node_named(it)).filter(asks).filter(is_awaited).collect()
+            }
+        };
+        if !nodes.is_empty() {
             self.count("lists of peers corrected");
-            self.excuses.voters.clone().into_iter().for_each(|at| self.stop(at));
+            nodes.into_iter().for_each(|at| self.stop(at));
         }
     }
 }

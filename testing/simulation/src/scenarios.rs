@@ -3,6 +3,7 @@
 mod archive;
 mod bystanders;
 mod forgetting;
+mod repairs;
 mod rivals;
 mod source;
 

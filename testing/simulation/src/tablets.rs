@@ -198,7 +198,7 @@ impl Tablet {
         if !judge.descends(checkpoint.entry, self.checkpoint.entry) {
             judge.count("tablets that had a lost checkpoint");
             for (nth, source) in around.sources.iter().enumerate() {
-                self.judge_commit(checkpoint, nth, &source.lock(), judge)?;
+                self.judge_commit(checkpoint, (nth, ledger.last_adoption(nth)), &source.lock(), judge)?;
             }
         }
         if checkpoint.is_partial() {
@@ -213,14 +213,19 @@ impl Tablet {
     fn judge_commit(
         &self,
         checkpoint: &Checkpoint,
-        source: usize,
+        (source, adopted): (usize, Option<usize>),
         server: &FakeServer,
         judge: &mut Judge,
     ) -> Result<(), String> {
         let (before, now) = (&self.checkpoint.shares[source].reach, &checkpoint.shares[source]);
+        // The ledger keeps to the old branch while it can, and a few rows may fit one of its commits by chance.
+        let is_of_adopted_branch = || {
+            adopted > Some(before.newest(server).0)
+                && now.match_from(&before.taken_back(server), server).is_some()
+        };
         if now.match_from(before, server).is_some() {
             return Ok(());
-        } else if before.is_on(now.reach.newest(server).0, server) {
+        } else if before.is_on(now.reach.newest(server).0, server) && !is_of_adopted_branch() {
             return Err(format!("its rows of source {source} went back from {before:?} to {:?}", now.reach));
         }
         judge.count("commits that both sides had lost");

@@ -210,12 +210,12 @@ impl Faults {
         let mut server = world.around.sources[source].lock();
         let before = server.commits.len();
         server.restore(image, recovery);
-        if matches!(recovery, Recovery::Promotion { .. }) && self.rng.random_bool(0.25) {
-            server.make_standby_new();
-        }
         let after = server.commits.len();
         tracing::warn!(source, ?recovery, before, after, "another server has the source's address");
         drop(server);
+        if matches!(recovery, Recovery::Promotion { .. }) && self.rng.random_bool(0.25) {
+            world.make_standby_new(source);
+        }
         world.note_record_replaced();
         self.keep_source_down(world, source);
     }

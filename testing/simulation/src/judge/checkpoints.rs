@@ -102,7 +102,12 @@ impl Ledger {
     }
 
     pub fn note_adoption(&mut self, source: usize, branch: usize) {
-        self.retreats[source].adopted = Some(branch);
+        self.retreats[source].adopted.insert(branch);
+    }
+
+    /// The source's branch when an operator last ran `adopt`.
+    pub fn last_adoption(&self, source: usize) -> Option<usize> {
+        self.retreats[source].adopted.last().copied()
     }
 
     pub fn offer(&mut self, link: Link, incarnation: u64, batch: &Bytes, changes: &Bytes) {

@@ -2,7 +2,7 @@
 //!
 //! That is no earlier than the last checkpoint's, unless the source has lost that commit and an operator has since run `adopt`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -26,10 +26,10 @@ pub struct Share {
 }
 
 /// Why a checkpoint may take one source's commits back.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Retreat {
-    /// The source's branch when an operator last ran `adopt`.
-    pub adopted: Option<usize>,
+    /// The source's branch each time that an operator ran `adopt`.
+    pub adopted: BTreeSet<usize>,
     /// Some log has published a checkpoint that is of no earlier branch than this.
     followed: usize,
 }
@@ -56,7 +56,13 @@ impl Share {
                     || (self.reach.oldest_branch().max(retreat.followed) <= adopted
                         && !self.reach.is_on(adopted, server))
             };
-            judge.count(match retreat.adopted.is_some_and(gives_it_up) {
+            // The operator has given up what the adopted branch lacked, and no more.
+            let keeps_the_rest = |adopted| {
+                let kept = server.shared_by(adopted, branch).min(commit + 1);
+                (branch + 1..=server.branch())
+                    .any(|it| reach.is_on(it, server) && server.shared_by(it, branch) >= kept)
+            };
+            judge.count(match retreat.adopted.iter().any(|&it| gives_it_up(it) && keeps_the_rest(it)) {
                 true => "commits taken back after `adopt`",
                 false if retreat.followed > branch => "commits of old disks that had been taken back already",
                 false if server.past.hidden > Some(branch) => "commits taken back after a hidden restore",

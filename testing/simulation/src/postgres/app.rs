@@ -15,6 +15,8 @@ const MISSPELT: &str = "s9";
 pub struct App {
     rng: SmallRng,
     pub writes: f64,
+    /// Of a transaction's having many changes.
+    pub large_writes: f64,
     /// Of DDL.
     pub migrations: f64,
     /// Of a transaction that stays open.
@@ -38,6 +40,7 @@ impl App {
         Self {
             rng,
             writes: 0.12,
+            large_writes: 0.03,
             migrations,
             overlaps,
             mends,
@@ -67,6 +70,15 @@ impl App {
     pub fn move_tenant(&mut self, tenant: &str, home: &str, server: &mut FakeServer) {
         let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
         transaction.set_home(tenant, Some(home));
+        let commit = transaction.commit(server.next_xid());
+        server.commit(commit);
+    }
+
+    /// Changes every row of `items` with nothing streamed, so that the table has to be repaired.
+    #[cfg(test)]
+    pub fn rewrite_items(&mut self, server: &mut FakeServer) {
+        let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
+        transaction.rewrite(ITEMS);
         let commit = transaction.commit(server.next_xid());
         server.commit(commit);
     }
@@ -121,7 +133,7 @@ impl App {
 
     fn transact(&mut self, server: &mut FakeServer) {
         let [has_ddl, mends] = [3.0 * self.migrations, self.mends].map(|chance| self.rng.random_bool(chance));
-        let steps = if self.rng.random_bool(0.03) { 40 } else { self.rng.random_range(1..5) };
+        let steps = if self.rng.random_bool(self.large_writes) { 40 } else { self.rng.random_range(1..5) };
         let is_ddl: Vec<_> =
             (0..steps).map(|_| has_ddl && self.rng.random_bool(1.5 / f64::from(steps + 1))).collect();
         let (xid, latest) = (server.next_xid(), server.latest().clone());

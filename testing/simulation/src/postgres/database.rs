@@ -179,6 +179,13 @@ impl FakeTable {
         self.columns.push(FakeColumn { name: "extra", number, version, backfill });
     }
 
+    fn rewrite(&mut self, version: u32) {
+        for row in self.rows.iter_mut().filter(|row| &*row[&BODY] != "secret").map(Arc::make_mut) {
+            row.insert(BODY, format!("rewritten {version}").into());
+        }
+        (self.file, self.columns[2].version) = (version, version);
+    }
+
     pub fn describe(&self) -> Table {
         let column = |column: &FakeColumn| Column {
             name: column.name.into(),
@@ -380,6 +387,12 @@ impl<'r> Transaction<'r> {
         self.stream(HOMES, message);
     }
 
+    #[cfg(test)]
+    pub fn rewrite(&mut self, table: usize) {
+        self.state.catalog_version += 1;
+        self.state.tables[table].rewrite(self.state.catalog_version);
+    }
+
     /// Runs one piece of DDL, and says which.
     pub fn migrate(&mut self) -> &'static str {
         self.state.catalog_version += 1;
@@ -417,10 +430,7 @@ impl<'r> Transaction<'r> {
                 }
             },
             5 => {
-                for row in table.rows.iter_mut().filter(|row| &*row[&BODY] != "secret").map(Arc::make_mut) {
-                    row.insert(BODY, format!("rewritten {version}").into());
-                }
-                (table.file, table.columns[2].version) = (version, version);
+                table.rewrite(version);
                 "rewrites"
             }
             6 => {

@@ -75,7 +75,7 @@ pub struct Past {
     promotions: u32,
     /// When the standbys were started. A restore has them made anew.
     standbys_since: u64,
-    pub(super) snapshots: u64,
+    pub snapshots: u64,
     /// A snapshot has been taken on an old primary. Nothing shows that it had no commit which the successor lacks.
     pub has_copied_old_primary: bool,
     /// When it last lost a commit or a write of the record.
@@ -94,12 +94,11 @@ pub struct Past {
     pub has_lacked_readers_slot: bool,
     /// The datasets whose slots a leader has dropped.
     pub(super) dropped_slots: BTreeSet<u64>,
-    /// A standby that had just been restarted has been promoted. That of a restored backup looks the same.
-    pub has_promoted_new_standby: bool,
     /// When it last lost something, or gave any of these signs that it may have.
     pub(super) signed_at: u64,
-    /// When a leader last acknowledged a new position.
+    /// When a leader last acknowledged a new position, and on which node.
     pub(super) followed_at: u64,
+    pub(super) followed_by: usize,
     /// A promotion is no restart. Nodes that have been away cannot tell whether one came before such a drop.
     pub(super) has_restarted: bool,
 }
@@ -117,6 +116,11 @@ impl Past {
     /// Whether a leader has read on since the last sign, and had the time to notice it. Only old disks can then meet it again.
     pub fn is_settled(&self) -> bool {
         self.followed_at > self.signed_at + NOTICE
+    }
+
+    /// Whether this node has read its stream since that time.
+    pub fn is_followed_by(&self, node: usize, since: u64) -> bool {
+        self.followed_by == node && self.followed_at > since
     }
 
     fn note_lost_ids(&mut self, now: &Record, before: &Record) {
@@ -220,7 +224,7 @@ impl FakeServer {
     /// The standby that has just been promoted had been restarted just before.
     pub fn make_standby_new(&mut self) {
         self.started_us = (self.started_us + 1).max(micros(self.now));
-        (self.past.has_promoted_new_standby, self.past.signed_at) = (true, self.now);
+        self.past.signed_at = self.now;
         let record = std::mem::take(&mut self.record);
         self.set_record(record);
     }

@@ -110,7 +110,7 @@ pub struct FakeServer {
     /// Whether the sender misses a change of the publication that overlaps a write.
     pub(super) has_old_sender: bool,
     /// The chance that a stream brings only the outline of a transaction.
-    pub(super) outlining: f64,
+    pub outlining: f64,
     /// The chance that a snapshot is awaited while one chunk is read.
     pub(super) reindexing: f64,
     pub(super) last_xid: u32,

@@ -149,7 +149,7 @@ impl FakeStream {
         }
         if self.acknowledger.acknowledged() > server.slots[&dataset] {
             server.slots.insert(dataset, self.acknowledger.acknowledged());
-            server.past.followed_at = server.now;
+            (server.past.followed_at, server.past.followed_by) = (server.now, self.wire.source.client.node);
         }
         let is_stalling = server.now < server.stalls_until;
         if is_stalling && self.within > 3 {

@@ -173,6 +173,24 @@ fn restored_voters_go_on_from_a_learner_that_holds_more() {
     }
 }
 
+/// Only the record names the learner, and a record that may be a copy is no reason to call anybody.
+#[test]
+fn restored_voters_wait_for_an_emptied_learner_that_lists_no_peers_and_both_say_so() {
+    let mut world = clusters(3, 1).next().unwrap();
+    let backups = [0, 1, 2].map(|at| (at, world.nodes[at].disks.copy()));
+    add_learner(&mut world, 3);
+    run_for(&mut world, 4000);
+    backups.into_iter().chain([(3, Disks::empty())]).for_each(|(at, disks)| world.replace_disks(at, disks));
+    world.nodes[3].lists_only_itself = true;
+    world.around.sources[FIRST].lock().restart();
+    run_for(&mut world, 8000);
+    assert!(reason(&world, 0).starts_with(&format!("{} to take part", address(3))), "{}", reason(&world, 0));
+    assert!(reason(&world, 3).contains("list those in --peers"), "{}", reason(&world, 3));
+    world.await_recovery();
+    assert_eq!(world.around.judge.lock().breach, None);
+    assert_eq!(world.counted("lists of peers corrected"), 1);
+}
+
 #[test]
 #[should_panic(expected = "known issue: two clusters serve")]
 fn known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record_are_restored() {

@@ -42,6 +42,51 @@ fn a_failover_that_loses_nothing_needs_nobody_even_if_the_nodes_restart_too() {
     }
 }
 
+/// Each has one proof: a leader that was reading, the slot, or the write of the record that followed the last change.
+#[test]
+fn nor_does_it_if_the_standby_has_just_been_restarted() {
+    for (nth, mut world) in clusters(1, 0).take(6).enumerate() {
+        let writes = world.apps[FIRST].writes;
+        if nth % 3 == 2 {
+            world.apps[FIRST].writes = 0.0;
+            run_for(&mut world, 12_000);
+        }
+        if nth % 3 > 0 {
+            world.stop(0);
+        }
+        fail_over(&mut world, nth % 3 == 1);
+        world.make_standby_new(FIRST);
+        world.apps[FIRST].writes = writes;
+        settle(&mut world);
+        assert_eq!(world.counted(ADOPTIONS), 0, "{nth}");
+    }
+}
+
+/// The source's new history has a commit that ends just where the old disks had stopped, and the slot that was made again is there too.
+#[test]
+fn old_disks_do_not_resume_on_a_source_that_has_been_adopted_since() {
+    for mut world in clusters(1, 0).take(4) {
+        let source = world.around.sources[FIRST].clone();
+        let is_read = |_: &World| {
+            let server = source.lock();
+            server.slots.values().eq([&server.end()])
+        };
+        let image = back_up_source(&mut world);
+        run_for(&mut world, 6000);
+        let writes = std::mem::take(&mut world.apps[FIRST].writes);
+        time_until(&mut world, is_read);
+        let (disks, slots) = (world.nodes[0].disks.copy(), source.lock().slots.clone());
+        world.apps[FIRST].writes = writes;
+        restore_source(&mut world, image, Recovery::BaseBackup);
+        time_until(&mut world, |world| world.counted(TAKEN_BACK) == 1);
+        time_until(&mut world, |_| slots.values().all(|it| *it < source.lock().end()));
+        world.replace_disks(0, disks);
+        source.lock().slots = slots;
+        settle(&mut world);
+        assert_eq!(world.counted(ADOPTIONS), 1);
+    }
+}
+
 #[test]
 fn every_kind_of_loss_in_the_source_waits_for_adopt() {
     let ways = [
