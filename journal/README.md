@@ -472,6 +472,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A copy's keys were written in bursts](bugs/ingest/bug-a-copys-keys-were-written-in-bursts.md) | Fixed | 0.5.1 |
 | [A deploy read its records twice, on the stream's thread](bugs/ingest/bug-a-deploy-read-its-records-twice.md) | Fixed | 0.5.1 |
 | [A sample let cold batches stall everyone](bugs/ingest/bug-a-sample-let-cold-batches-stall-everyone.md) | Fixed | 0.5.1 |
+| [A copy that was under way ended the repair for clocks that had gone back](bugs/ingest/bug-a-copy-ended-the-repair-for-clocks-that-went-back.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -920,6 +921,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [bucketsync could release a commit that waited for a synchronous standby](bugs/restores/bug-a-wildcard-released-a-commit-that-asked-to-wait.md) | Fixed | 0.5.1 |
 | [An `adopt` that had not been taken up held for any later server of the same name](bugs/restores/bug-adopt-held-for-a-later-restore.md) | Fixed | 0.5.1 |
 | [Three new seeds with disasters fail](bugs/restores/bug-three-new-seeds-with-disasters.md) | Open | |
+| [Old disks resumed from a slot that had been made again on a restored source](bugs/restores/bug-old-disks-resumed-on-an-adopted-source.md) | Fixed | 0.5.1 |
 
 ### The archive: bugs
 
