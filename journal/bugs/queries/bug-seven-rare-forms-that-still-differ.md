@@ -19,6 +19,4 @@
 **Cost.** A config in service with a refused form has those queries held until it is corrected. Tables whose arrays are searched are compared with the source once, while they are served.
 A config in service keeps the special cases until its next deploy, which repairs the tables whose queries change a case.
 
-**Still open.** If one column of a config's tables is under ICU, all have the special cases. Two arrays that differ only in their bounds are equal.
-
 **Tests.** `meaning::rare_types`. The random comparison now draws these types, apart from the letters and the encodings.

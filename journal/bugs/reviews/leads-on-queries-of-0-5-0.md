@@ -8,7 +8,7 @@ Each was seen once or only read, and had no case. "Tried" means on a real source
 | --- | --- | --- |
 | The text of a `ZEROFILL` integer lacks its zeros. An order of a `CASE` of constants on MySQL, and WIN1251 under `C`, go by other rules than the source's. | [Refused](../queries/bug-seven-rare-forms-that-still-differ.md) | `rare_types`. The last has none. |
 | `extract(epoch …)::bigint` and its `round` take a half to the even second. | Postgres's `extract` gives a `numeric`, so they now round up. | `a_half_second_is_rounded_up…` |
-| A shift by 32 bits and more, or by a negative count. `"char"::integer`. A constant with a leap second, or with seven digits of a second. | Refused. A count that is a column still differs. | The same |
+| A shift by 32 bits and more, or by a negative count. `"char"::integer`. A constant with a leap second, or with seven digits of a second. | Refused. A row fails if its column has such a count. | The same |
 | On MySQL, `ifnull(bit, 0)` is left out of its row, and the path `'$. b'` finds nothing. | Refused | `a_choice_of_a_bit…` |
 | `CAST(bytea AS text)` is not Postgres's text. | Refused in a condition. A selected one is still UTF-8, since no other form gives that. | `a_form_whose_meaning_only…` |
 | On MongoDB, the number 20990101 passes `at > now()`. | The document fails. | `a_number_is_not_read_as_the_date…` |
@@ -33,11 +33,7 @@ Each was seen once or only read, and had no case. "Tried" means on a real source
 
 ## Open
 
-**Open.** These were tried, and still differ:
-
-- On MySQL, a selected `coalesce(zero_date, other)` gives `other`, and the text of the `YEAR` 0 is `0`.
-
-These were not tried:
+**Open.** These were not tried:
 
 - `auth.jwt() -> 'meta' ->> 'orgs' != '[7, 8]'`, since an array's text has no spaces here.
 - Under SQL_ASCII, `length` and `position` count characters.

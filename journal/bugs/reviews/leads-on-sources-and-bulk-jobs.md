@@ -19,7 +19,7 @@ The testers of 0.5.0 read these in the code, and had no time to show them. Excep
 | The source of `homes` may also be a shard, against the manual | Harmless: 98 moves with that layout were right. A refusal would stop configs that work. |
 | A copy of `homes` holds every tenant while a shard is down | Meant, and in the manual: a copy cannot see that a tenant has left a shard and come back |
 | After a column of `homes` is renamed, the deploy of the new name is refused | **Open.** Nothing proves that the two queries give the same homes. Rename it back, or deploy twice, as for any change of `homes`. |
-| A MySQL `bool` that a MongoDB boolean denies is accepted, and denies nothing | **Open.** Not looked at. |
+| A MySQL `bool` that a MongoDB boolean denies is accepted, and denies nothing | [Refused](../queries/bug-a-boolean-of-mongodb-did-not-deny-mysqls.md) |
 | A tenant that joins a pool of moves loses the set of a later commit that has moved it again | Fixed: the pool takes the place of the earlier set. No test. |
 | A deploy gives new access to a moving tenant's rows before they are hidden | Fixed: it waits for the hiding. No test. |
 | A write checkpoint beyond `of_user` passes a new tenant whose shard awaits a deploy | Fixed: it waits for that deploy. No test. |

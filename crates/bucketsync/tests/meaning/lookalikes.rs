@@ -133,3 +133,63 @@ async fn a_group_is_whole_however_its_key_is_stored_and_a_numeric_id_has_an_orde
     let above = "SELECT _id AS id FROM t WHERE n IN (SELECT o.n FROM t AS o WHERE o.n > auth.user_id())";
     assert_eq!([served(above, json!(4)), served(above, json!("4"))], ["5 6", ""]);
 }
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_group_is_whole_if_its_key_is_stored_as_a_number_and_as_a_string_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let spelt = |id: i32| if id % 2 == 0 { Bson::from(7) } else { "7".into() };
+    collection
+        .insert_many((0..7).map(|id| doc! {"_id": id, "n": id, "a": spelt(id)}).collect_vec())
+        .await
+        .unwrap();
+    let copied = copy(&server).await;
+    let served = |query: &str, sub: serde_json::Value| {
+        let claims = json!({"sub": sub, "n": 7}).as_object().unwrap().clone();
+        let request = Request { query: query.into(), edition: Edition::Three, claims };
+        let rows = Service::new(&copied).serve(&request).expect(query).rows;
+        rows.iter()
+            .map(|(id, value)| if value.is_null() { id.clone() } else { format!("{id}:{value}") })
+            .join(" ")
+    };
+    for (query, of_number, of_text) in [
+        ("SELECT a AS id, count(*) AS v FROM t GROUP BY a", "7:7", "7:7"),
+        ("SELECT coalesce(a, 'none') AS id, count(*) AS v FROM t GROUP BY a", "7:7", "7:7"),
+        ("SELECT a || '.' AS id, count(*) AS v FROM t GROUP BY a", "7.:7", "7.:7"),
+        ("SELECT a AS id, count(*) AS v FROM t WHERE a = auth.user_id() GROUP BY a", "7:7", "7:3"),
+        (
+            "SELECT n < 5 AS id, count(*) AS v FROM t WHERE a = auth.user_id() GROUP BY n < 5",
+            "0:2 1:5",
+            "0:1 1:2",
+        ),
+        ("SELECT _id AS id FROM t WHERE a = auth.user_id() ORDER BY n DESC LIMIT 2", "5 6", "3 5"),
+        ("SELECT _id AS id FROM t WHERE a = auth.parameter('n') ORDER BY n DESC LIMIT 2", "4 6", "4 6"),
+    ] {
+        assert_eq!([served(query, json!(7)), served(query, json!("7"))], [of_number, of_text], "{query}");
+    }
+}
+
+/// Each query gives both groups of its field the same id, so a total has only one type's documents.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn known_issue_two_groups_with_one_id_leave_one_total_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let documents = (0..7).map(|id| match id % 2 {
+        0 => doc! {"_id": id, "n": 7, "a": ObjectId::parse_str(OID).unwrap()},
+        _ => doc! {"_id": id, "n": "7", "a": OID},
+    });
+    collection.insert_many(documents.collect_vec()).await.unwrap();
+    let copied = copy(&server).await;
+    let total = |query: String| {
+        let request = Request { query, edition: Edition::Three, claims: Default::default() };
+        Service::new(&copied).serve(&request).unwrap().rows.into_values().exactly_one().unwrap()
+    };
+    let joined = |a| {
+        format!("SELECT {a} AS id, count(*) AS v FROM t WHERE {a} IN (SELECT o.a FROM t AS o) GROUP BY {a}")
+    };
+    let shown = |n| format!("SELECT {n} AS id, {n} AS k, count(*) AS v FROM t GROUP BY {n}");
+    assert_eq!([joined("CAST(a AS text)"), shown("CAST(n AS text)")].map(total), [7, 7]);
+    assert!([joined("a"), shown("n")].map(total).iter().all(|it| *it == 3 || *it == 4), "it is fixed");
+}

@@ -168,9 +168,3 @@ async fn a_group_whose_text_is_the_id_of_null_has_another_and_an_hstore_is_no_js
         [false, true]
     );
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_constant_that_is_cast_to_a_real_is_computed_with_exactly() {
-    assert_ne!(agreement_with_postgres("done * 0.1::float8 > 0.3").await, [Some(false)], "known issue");
-}

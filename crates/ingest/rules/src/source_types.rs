@@ -97,6 +97,8 @@ pub enum TypeModifier {
     None,
     /// An exact number that always has this many digits after its point.
     Scale(i16),
+    /// MySQL's `YEAR`: an exact number whose text has four digits.
+    Year,
     /// A real of 32 bits, which is read from the fewest digits that tell it apart.
     Single,
     /// An integer whose division keeps the fraction.

@@ -120,7 +120,7 @@ impl Column {
         match &self.ty {
             Type::Integer { .. } => TypeModifier::DividesExactly,
             Type::Decimal { scale, .. } => TypeModifier::Scale((*scale).into()),
-            Type::Year => TypeModifier::Scale(0),
+            Type::Year => TypeModifier::Year,
             Type::Bit { .. } => TypeModifier::Bits,
             Type::Json | Type::Geometry => TypeModifier::UnlikeItsText,
             Type::Set { .. } => TypeModifier::Set(collation()),

@@ -190,7 +190,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         year | 2024 | a = coalesce(auth.parameter('none'), 24) | AS integer
         json | '{"k": "A"}' | coalesce(CAST(nullif(id, 1) AS text), a ->> '$.k') LIKE 'a%' | cast each choice
         varchar(9), doc json | 'a', '{}' | SELECT id, coalesce(doc ->> '$.k', a) AS v FROM t | same
-        decimal(5,1) | 2.5 | SELECT id, round(coalesce(a, 1e2)) AS v FROM t | without the exponent
+        decimal(5,1) | 2.5 | SELECT id, round(coalesce(a, 1e2)) AS v FROM t | same
         int | 7 | SELECT id, a * 1e2 AS v FROM t | same
         date | '0000-00-00' | a = coalesce(auth.parameter('none'), 0) | in quotes
         time | '09:30' | a IN auth.parameter('ts') | AS text

@@ -14,7 +14,7 @@ use crate::service::{Edition, Request, Service};
 
 fn token() -> serde_json::Value {
     json!({
-        "sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}, "half": 7.5, "zero": 0,
+        "sub": "ann", "n": 7, "yes": true, "path": "$.a", "nan": "NaN", "word": "7up", "app": {"org": 7}, "half": 7.5, "zero": 0,
         "flags": [true, 7], "code": "07", "words": ["a"], "team": {"name": "a", "id": [1, 2]},
     })
 }
@@ -48,6 +48,7 @@ fn spellings(text: &str) -> (String, String) {
         .replace("auth.parameter('zero')", "json_unquote(json_extract('[0]', '$[0]'))")
         .replace("auth.parameter('team')", r#"'{"id": [1, 2], "name": "a"}'"#)
         .replace("json_each(auth.parameter('flags'))", "jsonb_array_elements_text('[true, 7]')")
+        .replace("auth.parameter('path')", "'$.a'")
         .replace("auth.parameter('code')", "'07'")
         .replace("auth.parameter('words')", "('a')")
         .replace("auth.parameter('flags')", "'{true,7}'")
@@ -361,9 +362,9 @@ async fn a_sign_is_not_sorted_by_its_byte_on_mysql() {
 /// An element has no synced form to tell its type by.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn known_issue_a_decimal_in_an_array_is_computed_with_as_a_real_on_mongodb() {
+async fn arithmetic_on_an_element_needs_a_cast_on_mongodb() {
     on_mongodb(
-        r#"[{"$numberDecimal": "0.1"}] | {"$expr": {"$gt": [{"$multiply": [{"$first": "$a"}, 3]}, {"$numberDecimal": "0.3"}]}} | EXISTS (SELECT 1 FROM json_each(t.a) AS e WHERE e.value * 3 > 0.3) | extra 1
+        r#"[{"$numberDecimal": "0.1"}] | {"$expr": {"$gt": [{"$multiply": [{"$first": "$a"}, 3]}, {"$numberDecimal": "0.3"}]}} | EXISTS (SELECT 1 FROM json_each(t.a) AS e WHERE e.value * 3 > 0.3) | refused
         [{"$numberDecimal": "0.1"}] | {"$expr": {"$gt": [{"$multiply": [{"$first": "$a"}, 3]}, {"$numberDecimal": "0.3"}]}} | EXISTS (SELECT 1 FROM json_each(t.a) AS e WHERE CAST(e.value AS numeric) * 3 > 0.3) | none"#,
     )
     .await;

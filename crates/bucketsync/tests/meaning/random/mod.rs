@@ -15,6 +15,8 @@ mod known_issues;
 pub mod mongodb;
 pub mod mysql;
 pub mod postgres;
+mod rare_values;
+mod reals;
 mod respelling;
 mod sql;
 mod types_of_values;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Layout;
 
+use crate::expr::Mark;
 use crate::leaves::TablePattern;
 use crate::plan::selection::Selection;
 use crate::plan::{Definition, DefinitionKind, Plan};
@@ -76,7 +77,7 @@ impl Plan {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Form {
     canonical: String,
-    marks: BTreeSet<(String, Vec<bool>)>,
+    marks: BTreeSet<(String, Vec<Mark>)>,
     reads_documents: bool,
     has_text_members: bool,
 }

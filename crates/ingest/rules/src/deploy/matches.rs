@@ -3,8 +3,10 @@
 use bucketsync_model::{Collations, Fit};
 use itertools::Itertools;
 
+use crate::diagnostic::report::Report;
 use crate::diagnostic::{Diagnostic, Place, Severity};
 use crate::dialect::Revision;
+use crate::parse::query::Form;
 use crate::plan::Plan;
 use crate::source_types::SourceTable;
 
@@ -21,12 +23,28 @@ const OF_COLLATIONS: Wording = (
     "under `config`, put `matches: source` for MySQL's rows, or `matches: powersync` to keep the present ones. `deploy --dry-run` shows \
      who would gain rows. With `source`, a match of bytes has both sides in `hex(…)`",
 );
+const OF_KEYS: Wording = (
+    "a computed key of JSON that starts with `$` is read as a path, which can give a user another member",
+    "under `config`, put `matches: source` to have it be a key, or `matches: powersync` to keep the present rows. With `source`, a \
+     computed path needs `json_extract`",
+);
 
 impl Plan {
-    /// A plan that has no fit yet, as release 0.5.0 would have deployed it. Nothing else differs between the two revisions.
+    /// A plan that has no fit yet, as release 0.5.0 would have deployed it. Until it is fitted, the two revisions differ only in their computed keys.
     #[must_use]
     pub fn with_earlier_matches(self) -> Self {
-        Self { revision: self.revision.min(Revision::Nulls), ..self }
+        let revision = self.revision.min(Revision::Nulls);
+        let again = || Self::compile_with(self.text(), Some(revision), &self.joins(), &self.layout).ok();
+        let recompiled =
+            (revision != self.revision && !self.computed_keys().is_empty()).then(again).flatten();
+        recompiled.unwrap_or(Self { revision, ..self })
+    }
+
+    fn computed_keys(&self) -> Vec<Place> {
+        let report = Report::new(self.text());
+        let notes = self.queries.all().flatten().flat_map(|it| &it.query.notes);
+        let places = notes.filter(|it| it.0 == Form::ComputedKey).map(|it| report.place(&it.1.span));
+        places.sorted_by_key(|it| it.bytes.start).dedup().collect()
     }
 
     /// The same queries under the earlier meaning, which stand in for those of a lost config.
@@ -41,7 +59,7 @@ impl Plan {
     }
 
     /// The places that have an earlier release's meaning, where the source's tables have these collations.
-    fn earlier_matches(&self, collations: &Collations) -> [(Wording, Vec<Place>); 2] {
+    fn earlier_matches(&self, collations: &Collations) -> [(Wording, Vec<Place>); 3] {
         let Self { fit, .. } = self;
         [
             (OF_DOCUMENTS, if fit.matches_by_type { Vec::new() } else { self.places_that_match_documents() }),
@@ -49,6 +67,7 @@ impl Plan {
                 OF_COLLATIONS,
                 if self.has_source_matches() { Vec::new() } else { self.places_under(collations) },
             ),
+            (OF_KEYS, if self.has_source_matches() { Vec::new() } else { self.computed_keys() }),
         ]
     }
 
@@ -70,7 +89,8 @@ impl Plan {
     pub fn unnamed_matches(&self, in_service: impl FnOnce() -> Option<Self>) -> Option<Diagnostic> {
         let of_documents =
             if self.fit.matches_by_type { self.places_that_match_documents() } else { Vec::new() };
-        let own = [of_documents, self.places_under(&self.fit.collations)];
+        let of_keys = if self.has_source_matches() { self.computed_keys() } else { Vec::new() };
+        let own = [of_documents, self.places_under(&self.fit.collations), of_keys];
         if self.names_matches() || own.iter().all(Vec::is_empty) {
             return None;
         }

@@ -7,12 +7,12 @@ use bucketsync_model::Catalog;
 use crate::compile::{Reading, compile_in_part};
 use crate::diagnostic::Severity;
 use crate::dialect::{Dialect, Revision};
-use crate::expr::{Expr, Function, Spelling};
+use crate::expr::{Expr, Function, Mark, Spelling};
 use crate::leaves::Field;
 use crate::parse::config::Joining;
 use crate::plan::selection::{Member, Selection, Shape};
 use crate::plan::{Definition, Grant, Plan, Slot, Step, Stream};
-use crate::source_types::SourceTable;
+use crate::source_types::{ColumnType, SourceTable, TypeModifier};
 
 /// A stored config, beside its current reading.
 #[derive(Debug)]
@@ -164,7 +164,8 @@ impl Plan {
         extracts_json && self.dialect.respells_numbers() != earlier.dialect.respells_numbers()
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
-            || (read().any(SourceTable::has_documents) || values().any(Expr::extracts_json))
+            || (read().any(SourceTable::has_documents)
+                || values().any(|it| it.extracts_json() || it.any_part(&Expr::is_real_constant)))
                 && self.marks(definition) != earlier.marks(definition)
             || self.keeps_json_nulls != earlier.keeps_json_nulls
                 && values().any(|it| it.calls(Function::LegacyJsonNulls))
@@ -172,6 +173,8 @@ impl Plan {
                 && definition.may_match_booleans()
             || (definition.selections.iter())
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
+            || self.has_source_matches() != earlier.has_source_matches()
+                && read().any(|it| definition.chooses_a_date_of(it))
             || self.lookalikes(definition) != earlier.lookalikes(definition)
             || self.fit.has_simple_case != earlier.fit.has_simple_case
                 && (definition.changes_case() || definition.denies())
@@ -185,10 +188,11 @@ impl Plan {
     }
 
     /// Which keys and results of this plan's definition with that fingerprint mark a lookalike, and which have both spellings.
-    fn lookalikes(&self, definition: &Definition) -> Vec<[&[usize]; 2]> {
+    fn lookalikes(&self, definition: &Definition) -> Vec<[&[usize]; 3]> {
         let own = self.definitions.iter().filter(|it| it.fingerprint == definition.fingerprint);
         let all = own.flat_map(|it| &it.selections).map(|it| &it.lookalikes);
-        let mut all = Vec::from_iter(all.map(|it| [&it.marked[..], &it.in_both_spellings[..]]));
+        let mut all =
+            Vec::from_iter(all.map(|it| [&it.marked[..], &it.in_both_spellings[..], &it.numbered[..]]));
         while all.pop_if(|it| it.iter().all(|it| it.is_empty())).is_some() {}
         all
     }
@@ -209,7 +213,7 @@ impl Plan {
     }
 
     /// How this plan's definition with that fingerprint has marked its constants. The fingerprint does not show that.
-    fn marks(&self, definition: &Definition) -> BTreeSet<(String, Vec<bool>)> {
+    fn marks(&self, definition: &Definition) -> BTreeSet<(String, Vec<Mark>)> {
         let own = self.definitions.iter().filter(|it| it.fingerprint == definition.fingerprint);
         let values = own.flat_map(|it| &it.selections).flat_map(|it| it.values());
         values.map(|it| (it.to_string(), it.marks())).collect()
@@ -221,6 +225,19 @@ fn members(shape: &Shape) -> &[Member] {
 }
 
 impl Definition {
+    /// Whether it selects a `coalesce` of one of this table's dates that may not exist.
+    fn chooses_a_date_of(&self, table: &SourceTable) -> bool {
+        let is_a_date = |field: &Field| {
+            matches!(field, Field::Column(name) if table.column(name).is_some_and(|it| {
+                it.class == ColumnType::IsoTimestamp || matches!(it.modifier, TypeModifier::DigitDate { .. })
+            }))
+        };
+        let chooses =
+            |it: &Expr<Field>| matches!(it, Expr::Call(Function::Coalesce, _)) && it.any_leaf(is_a_date);
+        let mut selected = self.selections.iter().flat_map(|it| members(&it.shape));
+        selected.any(|it| matches!(it, Member::Named(_, value) if value.any_part(&chooses)))
+    }
+
     /// A column that the two kinds of `*` treat differently. Two definitions with one fingerprint and different kinds
     /// hold the same rows only if there is none.
     pub fn column_that_star_decides<'t>(

@@ -118,6 +118,11 @@ impl<'a> Report<'a> {
         std::mem::take(&mut self.errors)
     }
 
+    /// A rare form that an earlier release accepted is refused only if this holds, so that no upgrade holds a config for it.
+    pub fn has_source_matches(&self) -> bool {
+        self.fit.follows_collations
+    }
+
     pub fn has_errors(&self) -> bool {
         !self.errors.is_empty()
     }

@@ -247,6 +247,7 @@ fn call<'a, Leaf>(
         _ => {
             let read = |value| match function {
                 Function::Nullif => value,
+                _ if value == Value::NAN && function.reads_text() => Value::Text("NaN".into()),
                 _ if function.knows_stand_ins() => Tagged::remove(value),
                 _ => far::as_text(value),
             };
@@ -315,7 +316,6 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::UpTo9999 => a,
         F::AsSynced => far::as_synced(a),
         F::Finite => a,
-        F::CastText if a == Value::NAN => Value::Text("NaN".into()),
         F::Add => scalar::arithmetic(&a, second, i64::checked_add, |a, b| a + b),
         F::Subtract => scalar::arithmetic(&a, second, i64::checked_sub, |a, b| a - b),
         F::Multiply => scalar::arithmetic(&a, second, i64::checked_mul, |a, b| a * b),
@@ -333,6 +333,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         }
         F::BitAnd => Value::Integer(scalar::as_integer(&a) & scalar::as_integer(second)),
         F::BitOr => Value::Integer(scalar::as_integer(&a) | scalar::as_integer(second)),
+        F::ShiftCount if (0..scalar::as_integer(second)).contains(&scalar::as_integer(&a)) => a,
+        F::ShiftCount => return Err("a number is shifted by more bits than it has, or by a negative count"),
+        F::YearAsText => Value::Text(format!("{:04}", scalar::as_integer(&a)).into()),
         F::ShiftLeft => scalar::shift_left(&a, scalar::as_integer(second)),
         F::ShiftRight => scalar::shift_left(&a, scalar::as_integer(second).saturating_neg()),
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => {
@@ -431,6 +434,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::JsonOfNumber if matches!(a, Value::Integer(_) | Value::Real(_)) => Value::Text(text::of(a)),
         F::JsonOfNumber => a,
         F::LegacyJsonNulls => json::nulls_as_text(a)?,
+        F::AsKey => json::as_key(a),
         F::JsonEntries => json::entries(&a)?,
         F::JsonField | F::JsonValue | F::LegacyJsonField | F::LegacyJsonValue => {
             json::extract(a, second, function.extraction().expect("these extract").with(c.as_ref()))?

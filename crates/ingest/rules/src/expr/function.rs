@@ -85,6 +85,8 @@ functions! {
     /// The two above without `fixed_json_extract`.
     LegacyJsonField = "legacy->", Infix;
     LegacyJsonValue = "legacy->>", Infix;
+    /// A selector for the four above that names a member even if it starts with `$`.
+    AsKey = "key", Syntax;
     /// Its argument, which is one of the four above, with any JSON that it gives written anew.
     Respelt = "respelt", Syntax;
     /// Its argument, or an infinity if that is the text of a `numeric` that is no finite number.
@@ -124,6 +126,10 @@ functions! {
     Sent = "sent", Syntax;
     /// A document's value as it is synced and as conditions see it: the first, but a decimal as the number that it equals.
     AsGrouped = "as_grouped", Syntax;
+    /// A shift's count, and how many bits the shifted number has. It fails unless the count is below that.
+    ShiftCount = "shift_count", Syntax;
+    /// With four digits.
+    YearAsText = "year_as_text", Syntax;
     /// A real of 32 bits, with all of its digits.
     Single = "single", Syntax;
     /// The number that a blob's bits spell.
@@ -410,6 +416,12 @@ impl Function {
         ) || matches!(self, SubstringOfPostgres | SubstringOfMySql | SubstringWithin)
     }
 
+    /// Whether it takes a number for its text.
+    pub fn reads_text(self) -> bool {
+        use Function::*;
+        self.makes_text() || matches!(self, Like | Length | Instr | Hex | Base64 | CastBlob)
+    }
+
     /// Whether it has SQLite's meaning or one of its own on every source. In a selected value it reads a column as tablets get it.
     pub fn reads_synced_values(self) -> bool {
         use Function::*;
@@ -441,6 +453,7 @@ impl Function {
                     | Abs
                     | Number
                     | NumberIfSpelt
+                    | IntegerIfSpelt
                     | Whole
                     | Collated
                     | Unsigned

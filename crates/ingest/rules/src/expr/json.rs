@@ -307,8 +307,6 @@ pub struct Extract {
     pub keeps_null: bool,
     /// `->>` gives true and false with their tag.
     pub keeps_boolean: bool,
-    /// A selector that starts with `$` is a key like any other.
-    pub is_no_path: bool,
 }
 
 impl Extract {
@@ -318,7 +316,6 @@ impl Extract {
     pub const KEY_ONLY: i64 = 8;
     pub const KEEPS_NULL: i64 = 16;
     pub const KEEPS_BOOLEAN: i64 = 32;
-    pub const NO_PATH: i64 = 64;
 
     /// With the flags above, which an extraction may have as its third argument.
     pub fn with(self, flags: Option<&Value>) -> Self {
@@ -331,9 +328,19 @@ impl Extract {
             is_key_only: has(Self::KEY_ONLY),
             keeps_null: has(Self::KEEPS_NULL),
             keeps_boolean: has(Self::KEEPS_BOOLEAN),
-            is_no_path: has(Self::NO_PATH),
             ..self
         }
+    }
+}
+
+/// What a path that is a single key starts with. All of the rest is that key.
+const WHOLE_KEY: &str = "$\0";
+
+/// The selector, such that no path is read from it.
+pub fn as_key(selector: Value<'_>) -> Value<'_> {
+    match &selector {
+        Value::Text(key) if key.starts_with('$') => Value::Text([WHOLE_KEY, key].concat().into()),
+        _ => selector,
     }
 }
 
@@ -403,7 +410,7 @@ fn extract_from<'a>(
     let name = text::of(selector.borrowed());
     match selector {
         Value::Integer(index) => descend(Step::Index(*index))?,
-        _ if how.is_no_path && name.starts_with('$') => descend(Step::Key(&name))?,
+        _ if let Some(key) = name.strip_prefix(WHOLE_KEY) => descend(Step::Key(key))?,
         _ if *name == *"$" && !is_valid(json) => return Err(MALFORMED),
         _ if let Some(path) = name.strip_prefix('$') => walk_path(path, descend)?,
         _ if how.legacy => name.split('.').map(Step::Key).try_for_each(descend)?,

@@ -56,16 +56,30 @@ pub enum Expr<Leaf> {
     Call(Function, Vec<Self>),
 }
 
-/// A constant, and whether it is marked. It is never NaN, so it equals itself.
-///
-/// A marked 1 or 0 was written as true or false, and a marked path is that of a `json_extract`. Only some sources heed those spellings, so
-/// a mark changes neither equality nor the canonical form, and no fingerprint depends on it.
+/// A constant. It is never NaN, so it equals itself.
 #[derive(Clone, Debug)]
-pub struct Literal(pub Value<'static>, pub bool);
+pub struct Literal(pub Value<'static>, pub Mark);
+
+/// How a constant was written. Only some sources heed that, so a mark changes neither equality nor the canonical form, and no
+/// fingerprint depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    None,
+    /// The 1 or 0 of true or false.
+    Boolean,
+    /// The path of a `json_extract`.
+    Path,
+    /// A number such as 1e2, which is exact in Postgres and a real in MySQL.
+    Exponent,
+    /// A cast to `real`, which has 32 bits in Postgres.
+    Single,
+    /// A cast to any other type of real.
+    Double,
+}
 
 impl Literal {
     pub fn is_boolean(&self) -> bool {
-        self.1 && matches!(self.0, Value::Integer(_))
+        self.1 == Mark::Boolean
     }
 }
 
@@ -84,14 +98,14 @@ impl Hash for Literal {
 }
 
 impl<Leaf> Expr<Leaf> {
-    pub const NULL: Self = Self::Literal(Literal(Value::Null, false));
+    pub const NULL: Self = Self::Literal(Literal(Value::Null, Mark::None));
 
     pub fn literal(value: Value) -> Self {
-        Self::Literal(Literal(value.into_owned(), false))
+        Self::Literal(Literal(value.into_owned(), Mark::None))
     }
 
     pub fn boolean(flag: bool) -> Self {
-        Self::Literal(Literal(Value::Integer(flag.into()), true))
+        Self::Literal(Literal(Value::Integer(flag.into()), Mark::Boolean))
     }
 
     pub fn text(text: &str) -> Self {
@@ -158,14 +172,22 @@ impl<Leaf> Expr<Leaf> {
 
     /// Whether it is a member that the query reads by `json_extract`, which has become `->>`.
     pub fn is_json_extract(&self) -> bool {
-        matches!(self, Self::Call(function, sides) if function.extraction().is_some() && matches!(sides[1], Self::Literal(Literal(_, true))))
+        matches!(self, Self::Call(function, sides) if function.extraction().is_some() && sides[1].mark() == Mark::Path)
     }
 
-    /// For each constant that can have a [mark](Literal), whether it has one.
-    pub fn marks(&self) -> Vec<bool> {
+    pub fn mark(&self) -> Mark {
+        if let Self::Literal(Literal(_, mark)) = self { *mark } else { Mark::None }
+    }
+
+    pub fn is_real_constant(&self) -> bool {
+        matches!(self.as_literal(), Some(Value::Real(_)))
+    }
+
+    /// That of each constant which can have one.
+    pub fn marks(&self) -> Vec<Mark> {
         match self {
-            Self::Literal(Literal(Value::Integer(0 | 1), is_boolean)) => vec![*is_boolean],
-            Self::Literal(Literal(Value::Text(path), is_marked)) if path.starts_with('$') => vec![*is_marked],
+            Self::Literal(Literal(Value::Integer(0 | 1) | Value::Real(_), mark)) => vec![*mark],
+            Self::Literal(Literal(Value::Text(path), mark)) if path.starts_with('$') => vec![*mark],
             Self::Call(_, arguments) => arguments.iter().flat_map(Self::marks).collect(),
             _ => Vec::new(),
         }
@@ -226,9 +248,20 @@ impl<Leaf> Expr<Leaf> {
 
     /// Has `lower` and `upper` change each letter by itself, into one other.
     pub fn simplify_case(&mut self) {
+        self.simplify_case_unless(&|_| false);
+    }
+
+    pub fn simplify_case_unless(&mut self, has_full_case: &impl Fn(&Self) -> bool) {
         let Self::Call(function, arguments) = self else { return };
-        arguments.iter_mut().for_each(Self::simplify_case);
-        if matches!(function, Function::Lower | Function::Upper) && arguments.len() == 1 {
+        // `ILIKE` has one collation for both sides.
+        if *function == Function::Like && arguments.iter().any(has_full_case) {
+            return;
+        }
+        arguments.iter_mut().for_each(|it| it.simplify_case_unless(has_full_case));
+        if matches!(function, Function::Lower | Function::Upper)
+            && arguments.len() == 1
+            && !has_full_case(&arguments[0])
+        {
             arguments.push(Self::integer(1));
         }
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bucketsync_model::{Collations, Fingerprint, Fit, Value};
 
 use super::lookalikes::{Name, name};
+use super::members::is_member;
 use crate::diagnostic::{Diagnostic, Place, Severity};
 use crate::expr::{Expr, Function as F, Spelling};
 use crate::leaves::{Document, Field};
@@ -16,10 +17,13 @@ use crate::plan::joins::{Computed, Role};
 use crate::plan::selection::{Selection, Spellings};
 use crate::plan::{Definition, Fault, Input, Plan, Route, Slot, Step, Tree, routed_mut};
 use crate::source_types::{SourceTable, TypeModifier};
+use crate::typing::Database;
 
 /// In a fit, these stand for a column that is matched by its bytes, and for one whose collation a node cannot follow.
 const BYTES: &str = "bytes";
 const UNFOLLOWED: &str = "other";
+/// It stands among a table's columns for the members of its JSON, whose text MySQL compares under `utf8mb4_bin`.
+const MEMBERS: &str = "->>";
 
 /// How a value is matched, if a column decides that. `Some(None)` is by its bytes.
 type Rule = Option<Option<Spelling>>;
@@ -60,7 +64,18 @@ fn columns_in<'p>((selection, value): Computed<'p>) -> Vec<&'p String> {
 
 fn stored_for<'c>(collations: &'c Collations, value: Computed<'c>) -> impl Iterator<Item = &'c str> {
     let of_table = collations.get(&value.0.table.to_string());
-    columns_in(value).into_iter().filter_map(move |it| Some(&**of_table?.get(it)?))
+    let names =
+        columns_in(value).into_iter().map(String::as_str).chain(grants_by_a_member(value).then_some(MEMBERS));
+    names.filter_map(move |it| Some(&**of_table?.get(it)?))
+}
+
+fn grants_by_a_member(value @ (selection, key): Computed) -> bool {
+    !selection.denies && is_member(key) && columns_in(value).is_empty()
+}
+
+/// That of its first column of text, or else of its table.
+fn place_of(value: Computed) -> Place {
+    value.0.place_of(columns_in(value).first().map_or(MEMBERS, |it| it))
 }
 
 fn matched(selection: &Selection) -> impl Iterator<Item = Computed<'_>> {
@@ -80,6 +95,13 @@ impl Plan {
         let mut all = Collations::new();
         for selection in self.granting_selections().chain(self.selections().filter(|it| it.denies)) {
             let is_tenant = |column: &String| selection.table.tag.tenant_column.as_deref() == Some(column);
+            let is_of_mysql =
+                |it: &SourceTable| selection.table.reads(it) && Database::of_table(it) == Database::MySql;
+            if matched(selection).any(grants_by_a_member) && tables.iter().any(is_of_mysql) {
+                all.entry(selection.table.to_string())
+                    .or_default()
+                    .insert(MEMBERS.into(), Spelling::UNPADDED.name().into());
+            }
             for column in matched(selection).flat_map(columns_in) {
                 for table in tables.iter().filter(|it| selection.table.reads(it) && !it.has_documents()) {
                     let Some(TypeModifier::Collated(collation) | TypeModifier::Set(collation)) =
@@ -107,9 +129,12 @@ impl Plan {
 
     /// The columns whose matches depend on whether the plan follows these collations.
     pub(crate) fn places_under(&self, collations: &Collations) -> Vec<Place> {
-        let keys = self.granting_selections().flat_map(|of| of.keys.iter().map(move |it| (of, it)));
+        // A link's results are the parameters of the buckets that it leads to.
+        let keys = self
+            .granting_selections()
+            .flat_map(|of| of.keys.iter().map(move |it| (of, it)).chain(self.parameters_of(of)));
         let loose = keys.filter(|it| stored_for(collations, *it).any(|it| it != BYTES));
-        let mut places = Vec::from_iter(loose.map(|it| it.0.place_of(columns_in(it)[0])));
+        let mut places = Vec::from_iter(loose.map(place_of));
         places.sort_by_key(|it| it.bytes.start);
         places.dedup_by_key(|it| it.line);
         places

@@ -191,13 +191,12 @@ impl Plan {
         inputs.any(|it| changes_case(&it.value)) || on_routes.any(changes_case)
     }
 
-    /// Whether it changes a case, and its tables' text has none of Unicode's special cases.
+    /// Whether it changes a case, and the database's own collation has none of Unicode's special cases. One column without them shows that.
     pub(crate) fn should_have_simple_case(&self, tables: &[impl Borrow<SourceTable>]) -> bool {
         let tables = || tables.iter().map(Borrow::borrow);
         let texts = || tables().flat_map(|it| &it.columns).filter(|it| it.class.is_collatable());
         let has_simple_case = tables().any(|it| Database::of_table(it) == Database::MySql)
-            || texts().any(|it| !it.modifier.has_ascii_case())
-                && texts().all(|it| it.modifier != TypeModifier::FullCase);
+            || texts().any(|it| !it.modifier.has_ascii_case() && it.modifier != TypeModifier::FullCase);
         let mut notes = self.queries.all().flatten().flat_map(|it| &it.query.notes);
         has_simple_case
             && self.revision.has_source_matches()

@@ -77,6 +77,7 @@ impl Plan {
                     marked: values().filter(|it| is_marked(&it.1)).map(|it| it.0).collect(),
                     in_both_spellings: values().filter(|it| is_in_both(&it.1)).map(|it| it.0).collect(),
                     are_parameters_marked: parameters.clone(),
+                    numbered: Vec::new(),
                 }
             }))
         };

@@ -86,7 +86,7 @@ struct Members {
 impl Input {
     fn is_text(&self) -> bool {
         match &self.value {
-            Expr::Call(function, _) if function.makes_text() => true,
+            Expr::Call(function, _) if function.makes_text() || *function == F::AsKey => true,
             Expr::Call(_, sides) => sides[..] == [Expr::Leaf(Document::Claims), Expr::text("sub")],
             _ => false,
         }

@@ -10,6 +10,7 @@ mod lookalikes;
 mod loose_tests;
 pub mod members;
 mod named_members;
+pub mod numbered_users;
 mod stand_ins;
 
 use std::borrow::Borrow;
@@ -94,6 +95,7 @@ impl Plan {
         self.fit_loose_tests();
         self.read_named_members_as_text();
         if fit.has_booleans() {
+            self.number_users_of_groups();
             self.keep_booleans_on_nodes();
         } else {
             self.change_routes(keep_booleans_of_elements);

@@ -15,7 +15,9 @@ impl Plan {
                 .iter()
                 .map(|it| it.selections.first().is_some_and(|it| !self.reads_documents(it))),
         );
-        let user_id = self.inputs.iter().position(|it| it.value.is_member_named(&Document::Claims, "sub"));
+        let user_id = self.inputs.iter().position(|it| {
+            matches!(&it.value, Expr::Call(F::AsKey, key) if key[0].is_member_named(&Document::Claims, "sub"))
+        });
         self.change_routes(|route| {
             let rows = Vec::from_iter(
                 route

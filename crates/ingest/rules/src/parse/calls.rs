@@ -9,7 +9,7 @@ use super::query::{Form, Scalar, Term};
 use super::scalar::{UNPLACED, refuse};
 use crate::diagnostic::report::{Checked, Problem, Span, suggest};
 use crate::dialect::Dialect;
-use crate::expr::{Expr, Function, Literal};
+use crate::expr::{Expr, Function, Literal, Mark};
 use crate::leaves::{Document, Field};
 
 const AGGREGATES: [&str; 9] =
@@ -155,8 +155,8 @@ impl Lowerer<'_, '_, '_> {
         check_constants(name, &arguments)?;
         if name == "json_extract" {
             let mut arguments = arguments;
-            if let Expr::Literal(Literal(Value::Text(_), is_marked)) = &mut arguments[1] {
-                *is_marked = true;
+            if let Expr::Literal(Literal(Value::Text(_), mark)) = &mut arguments[1] {
+                *mark = Mark::Path;
             }
             let value = self.build(function, arguments)?;
             self.note_at(Form::JsonExtract, &value, self.sql.span(call))?;
@@ -213,7 +213,8 @@ impl Lowerer<'_, '_, '_> {
             ("parameter", Some(input), 1) => {
                 let is_classic = self.context.dialect == Dialect::Classic;
                 let extract = if is_classic { Function::JsonValue } else { self.json_value() };
-                return self.build(extract, [document(input), arguments.remove(0)]);
+                let key = self.key(arguments.remove(0), None)?;
+                return self.build(extract, [document(input), key]);
             }
             ("schema", _, 0) => fact(Field::Schema),
             ("table_name", _, 0) => fact(Field::TableName),

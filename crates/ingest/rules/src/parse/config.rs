@@ -25,6 +25,7 @@ pub struct Config {
     pub nulls: Option<Logic>,
     /// The value of `matches`, if it is given.
     pub matches: Option<Matches>,
+    pub has_source_matches: bool,
     pub fixed_json_extract: bool,
     pub with: NamedQueries,
     pub entries: Vec<Entry>,
@@ -82,6 +83,10 @@ pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut
         .fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions", "sources"]);
     let (edition, mut config) = reader.options(options);
     config.revision = revision;
+    // A config of the first release is read anew only as its upgrade would deploy it.
+    config.has_source_matches = revision.has_source_matches()
+        && nulls_as_in != Revision::Original
+        && config.matches != Some(Matches::AsSynced);
     let default = if nulls_as_in.has_source_nulls() { Logic::Source } else { Logic::TwoValued };
     config.logic = match config.nulls.unwrap_or(default) {
         Logic::TwoValued if config.dialect == Dialect::Sqlite => Logic::Sqlite,

@@ -4,7 +4,28 @@
 use bucketsync_model::Value;
 
 use super::query::{Form, Scalar};
-use crate::expr::{Expr, Function as F, compare};
+use crate::expr::{Expr, Failure, Function as F, Literal, Mark, as_real, compare};
+
+/// The value of a call that has only constants for arguments. What is computed from a real is one too.
+pub fn folded(call: &Scalar) -> Result<Scalar, Failure> {
+    let value = call.eval(&|_| Ok(Value::Null))?.into_owned();
+    let (Expr::Call(function, arguments), Value::Real(_)) = (call, &value) else {
+        return Ok(Expr::literal(value));
+    };
+    let is_negation = *function == F::Subtract && arguments[0] == Expr::integer(0);
+    let marks = || arguments.iter().skip(is_negation.into()).map(Expr::mark);
+    let mark = match marks().filter(|it| *it >= Mark::Exponent).max() {
+        _ if *function == F::CastReal => Mark::Double,
+        Some(Mark::Single)
+            if function.rounds() || function.computes() && marks().any(|it| it != Mark::Single) =>
+        {
+            Mark::Double
+        }
+        Some(widest) if function.computes() || function.chooses() => widest,
+        _ => Mark::None,
+    };
+    Ok(Expr::Literal(Literal(value, mark)))
+}
 
 /// `call` has only constants for arguments, and `folded` is its value.
 pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
@@ -22,6 +43,12 @@ pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
                 && has(|it| matches!(it, Value::Integer(_) | Value::Real(_)));
             return is_mixed.then_some(Form::MixedConstants);
         }
+        F::RoundTo if folded.mark() != Mark::None => (F::RoundHalfEven, Form::InexactConstant),
+        _ if folded.mark() == Mark::Single => {
+            let real = folded.as_literal().map_or(0.0, as_real);
+            return (f64::from(real as f32) != real).then_some(Form::InexactConstant);
+        }
+        _ if folded.mark() == Mark::Double => return None,
         F::Divide if are_integers => (F::ExactDivide, Form::CutQuotient),
         F::CastInteger if matches!(arguments[0].as_literal(), Some(Value::Real(_))) => {
             (F::Round, Form::InexactConstant)

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bucketsync_model::Value;
 use indexmap::IndexMap;
 
 use super::branch::Branch;
@@ -50,6 +51,24 @@ impl Scalar {
         self.is_claim("sub")
     }
 
+    /// Whether it may give the user's id, in any case.
+    pub fn gives_the_user(&self) -> bool {
+        self.any_choice(&|it| match it {
+            Expr::Call(Function::Lower | Function::Upper | Function::CastText, text) => {
+                text[0].gives_the_user()
+            }
+            _ => it.is_subject(),
+        })
+    }
+
+    /// Whether it may give a JSON path whose `$` the query has written.
+    pub fn is_written_path(&self) -> bool {
+        self.any_choice(&|it| match it {
+            Expr::Call(Function::Concat, parts) => parts[0].is_written_path(),
+            _ => matches!(it.as_literal(), Some(Value::Text(text)) if text.starts_with('$')),
+        })
+    }
+
     pub fn is_claim(&self, name: &str) -> bool {
         self.is_member_named(&Term::Document(Document::Claims), name)
     }
@@ -94,7 +113,7 @@ pub enum Form {
     AppendedBoolean,
     /// A call of `json_extract`, which has become `->>`.
     JsonExtract,
-    /// A comparison whose meaning can depend on the [marks](Expr::marks) of its constants.
+    /// A call whose meaning can depend on the [marks](Expr::marks) of its constants.
     Markable,
     /// An argument of `concat`.
     Concat,
@@ -109,14 +128,16 @@ pub enum Form {
     CastToFloat,
     /// `+` or `-` within or beside a standard cast to a time, which counts days as Postgres's `::` does.
     SumOfDates,
-    /// A constant that was worked out in reals, and would be another in decimal.
+    /// A constant that was worked out in reals of 64 bits, and would be another in its own type.
     InexactConstant,
-    /// A number such as 1e2, which is exact in Postgres and a real in MySQL.
-    Exponent,
     /// A constant in plain quotes that has a backslash, which is an escape only in MySQL.
     Backslash,
     /// `->` or `->>` with a constant path such as '$.a'.
     PathAfterArrow,
+    /// The same with a path that is partly computed.
+    ComputedPathAfterArrow,
+    /// Any other text that is computed and names a member, except in `json_extract`.
+    ComputedKey,
     /// `a = b > c`, with no parentheses.
     OrderAfterEquality,
     /// A comparison of a constant number with constant text.

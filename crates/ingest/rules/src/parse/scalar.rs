@@ -12,7 +12,7 @@ use super::query::{Form, Scalar, Term, Test};
 use super::{constants, sql, time};
 use crate::diagnostic::report::{Checked, Problem, Span};
 use crate::dialect::Dialect;
-use crate::expr::{Expr, Function, json};
+use crate::expr::{Expr, Function, Literal, Mark, json};
 
 /// Evaluation recurses this deep on its caller's stack.
 const MAX_DEPTH: usize = 100;
@@ -116,7 +116,7 @@ impl Lowerer<'_, '_, '_> {
         }
         let call = Expr::Call(function, arguments);
         if is_constant {
-            let folded = Expr::literal(call.eval(&|_| Ok(Value::Null)).map_err(fails)?);
+            let folded = constants::folded(&call).map_err(fails)?;
             if let Some(form) = constants::departure(&call, &folded) {
                 self.note_at(form, &folded, self.sql.whole())?;
             }
@@ -124,7 +124,9 @@ impl Lowerer<'_, '_, '_> {
         }
         let has_a_number =
             call.any_part(&|it| matches!(it.as_literal(), Some(Value::Integer(_) | Value::Real(_))));
-        if function.compares() && has_a_number && !call.marks().is_empty() {
+        let has_a_real =
+            matches!(&call, Expr::Call(_, operands) if operands.iter().any(Expr::is_real_constant));
+        if has_a_real || function.compares() && has_a_number && !call.marks().is_empty() {
             let span = if *span == UNPLACED { self.sql.whole() } else { span.clone() };
             self.notes.push((Form::Markable, Test { value: call.clone(), span }));
         }
@@ -206,10 +208,7 @@ impl Lowerer<'_, '_, '_> {
                 return self.copied(Expr::boolean(flag), &UNPLACED);
             }
             Sql::Value(value) => {
-                let constant = Expr::literal(literal(&value.value, "")?);
-                if matches!(&value.value, ast::Value::Number(digits, _) if digits.contains(['e', 'E'])) {
-                    self.note(Form::Exponent, &constant, expr)?;
-                }
+                let constant = literal(&value.value, "")?;
                 if matches!(&value.value, ast::Value::SingleQuotedString(text) if text.contains('\\')) {
                     self.note(Form::Backslash, &constant, expr)?;
                 }
@@ -224,7 +223,7 @@ impl Lowerer<'_, '_, '_> {
             Sql::UnaryOp { op: ast::UnaryOperator::Minus, expr } => {
                 if let Sql::Value(ast::ValueWithSpan { value: number @ ast::Value::Number(..), .. }) = &**expr
                 {
-                    return literal(number, "-").map(Expr::literal);
+                    return literal(number, "-");
                 }
                 let operand = self.scalar(expr)?;
                 return self.build(Function::Subtract, [Expr::integer(0), operand]);
@@ -263,6 +262,9 @@ impl Lowerer<'_, '_, '_> {
                 let cast = self.build(function, [value])?;
                 return Ok(match (function, cast.as_literal()) {
                     (Function::CastBoolean, Some(&Value::Integer(flag))) => Expr::boolean(flag == 1),
+                    (_, Some(real @ Value::Real(_))) if *data_type == ast::DataType::Real => {
+                        Expr::Literal(Literal(real.clone(), Mark::Single))
+                    }
                     _ => cast,
                 });
             }
@@ -563,12 +565,18 @@ impl Lowerer<'_, '_, '_> {
             let there = format!("it fails on every row at `{op}`, and syncs nothing");
             self.report.differs(&self.sql.span(whole), &there, "check that these rows are meant to sync");
         }
-        let value = self.apply(function, [left, right])?;
-        if matches!(&value, Expr::Call(it, sides) if it.extraction().is_some()
-            && matches!(sides[1].as_literal(), Some(Value::Text(path)) if path.starts_with('$')))
-        {
-            self.note(Form::PathAfterArrow, &value, whole)?;
+        if function.extraction().is_some() {
+            let (json, selector) = (self.scalar(left)?, self.scalar(right)?);
+            let is_computed = selector.as_literal().is_none();
+            let form = if is_computed { Form::ComputedPathAfterArrow } else { Form::PathAfterArrow };
+            let (form, key) = (selector.is_written_path().then_some(form), self.key(selector, Some(whole))?);
+            let member = self.build(function, [json, key])?;
+            if let Some(form) = form.filter(|_| member.as_literal().is_none()) {
+                self.note(form, &member, whole)?;
+            }
+            return Ok(member);
         }
+        let value = self.apply(function, [left, right])?;
         let is_boolean =
             |it: &ast::Expr| matches!(it, ast::Expr::Value(it) if matches!(it.value, ast::Value::Boolean(_)));
         if function == Function::Concat && (is_boolean(left) || is_boolean(right)) {
@@ -580,6 +588,20 @@ impl Lowerer<'_, '_, '_> {
             self.note(Form::SumOfDates, &value, whole)?;
         }
         Ok(value)
+    }
+
+    /// Keeps a row or a request from choosing a path where the query asks for a key. The planner sees to the user's id.
+    pub fn key(&mut self, selector: Scalar, place: Option<&ast::Expr>) -> Checked<Scalar> {
+        let may_be_a_path = selector.any_choice(&|it| match it {
+            Expr::Call(function, _) => !function.gives_number(),
+            _ => it.as_literal().is_none(),
+        });
+        if !may_be_a_path || selector.is_written_path() || selector.gives_the_user() {
+            return Ok(selector);
+        }
+        let span = place.map_or(self.sql.whole(), |it| self.sql.span(it));
+        self.note_at(Form::ComputedKey, &selector, span)?;
+        Ok(if self.context.config.has_source_matches { selector.wrapped(Function::AsKey) } else { selector })
     }
 
     pub fn json_value(&self) -> Function {
@@ -636,13 +658,15 @@ fn is_plain_value(value: &Scalar) -> bool {
     }
 }
 
-fn literal(value: &ast::Value, sign: &str) -> Checked<Value<'static>> {
-    Ok(match value {
+fn literal(value: &ast::Value, sign: &str) -> Checked<Scalar> {
+    Ok(Expr::literal(match value {
         ast::Value::Null => Value::Null,
         ast::Value::Number(digits, false) => {
             let number = format!("{sign}{digits}");
             let parsed = number.parse().map(Value::Integer).or_else(|_| number.parse().map(Value::Real));
-            return parsed.or_else(|_| refuse("this is not a number", "write it in decimal"));
+            let value = parsed.or_else(|_| refuse("this is not a number", "write it in decimal"))?;
+            let mark = if digits.contains(['e', 'E']) { Mark::Exponent } else { Mark::None };
+            return Ok(Expr::Literal(Literal(value, mark)));
         }
         ast::Value::SingleQuotedString(text) | ast::Value::EscapedStringLiteral(text) => {
             Value::Text(text.clone().into())
@@ -654,7 +678,7 @@ fn literal(value: &ast::Value, sign: &str) -> Checked<Value<'static>> {
                 "use a number, 'text', true, false or NULL",
             );
         }
-    })
+    }))
 }
 
 fn cast(data_type: &ast::DataType) -> Checked<Function> {

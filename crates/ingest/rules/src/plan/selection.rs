@@ -77,6 +77,8 @@ pub struct Lookalikes {
     pub marked: Vec<usize>,
     /// Text that has no BSON type, and is matched with a value that is marked.
     pub in_both_spellings: Vec<usize>,
+    /// The keys whose string `"7"` is [also filed as 7](crate::fit::numbered_users).
+    pub numbered: Vec<usize>,
     /// For each parameter of its definition's buckets.
     pub are_parameters_marked: Vec<bool>,
 }

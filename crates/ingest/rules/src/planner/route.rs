@@ -1,6 +1,5 @@
 //! Turns what is left of a [`Branch`], once the synced table is taken out, into the steps of a [`Route`].
 
-use bucketsync_model::Value;
 use indexmap::IndexSet;
 
 use super::anti_joins::AntiJoin;
@@ -8,7 +7,6 @@ use super::cut::{Key, Part};
 use super::denials::{Untied, substitute};
 use super::order::Order;
 use crate::dialect::Revision;
-use crate::expr::json::Extract;
 use crate::expr::{Expr, Function, Polarity};
 use crate::leaves::Document;
 use crate::parse::branch::{Branch, any_term};
@@ -17,7 +15,7 @@ use crate::plan::anti_joins::BY_VALUES;
 use crate::plan::joins::Role;
 use crate::plan::selection::{Selection, Shape};
 use crate::plan::{Denial, Input, Route, Slot, Step, Tree};
-use crate::typing::{heeding_claims, with_flag};
+use crate::typing::heeding_claims;
 
 /// Where a route registers the lookups and inputs that it shares with others.
 pub trait Registry {
@@ -200,24 +198,12 @@ fn with_checked_substrings<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
     Expr::Call(if is_computed { Function::SubstringWithin } else { function }, arguments)
 }
 
-/// The user's id names a member as a key, and never as a path. Otherwise the user `$.ann` would read Ann's entry.
+/// The user's id names a member as a key in every config, and never as a path. Otherwise the user `$.ann` would read Ann's entry.
 fn with_user_as_key(value: Scalar) -> Scalar {
-    fn gives_the_user(selector: &Scalar) -> bool {
-        selector.any_choice(&|it| match it {
-            Expr::Call(Function::Lower | Function::Upper | Function::CastText, text) => {
-                gives_the_user(&text[0])
-            }
-            _ => it.is_subject(),
-        })
-    }
     let Expr::Call(function, arguments) = value else { return value };
     let mut arguments = Vec::from_iter(arguments.into_iter().map(with_user_as_key));
-    let is_a_path = |it: &Scalar| matches!(it.as_literal(), Some(Value::Text(text)) if text.starts_with('$'));
-    if function.extraction().is_some()
-        && gives_the_user(&arguments[1])
-        && !arguments[1].any_choice(&is_a_path)
-    {
-        with_flag(&mut arguments, Extract::NO_PATH);
+    if function.extraction().is_some() && arguments[1].gives_the_user() && !arguments[1].is_written_path() {
+        arguments[1] = arguments[1].clone().wrapped(Function::AsKey);
     }
     Expr::Call(function, arguments)
 }

@@ -2,6 +2,7 @@
 
 use bucketsync_model::{Tag, Tagged, Value};
 
+use super::user_id::NumberedUser;
 use super::walk::{Frame, Walk};
 use crate::expr::{Expr, Function, Outcome, shape_of};
 use crate::plan::{Slot, Step};
@@ -60,6 +61,11 @@ impl Walk<'_> {
         let query = &self.plan.definitions[definition].selections[0];
         if let Some(Some(spelling)) = query.spellings.parameters.get(nth) {
             return self.eval(expr, frame).map(|it| spelling.of_value(it));
+        }
+        if let Some(integer) = self.numbered_user.and_then(NumberedUser::integer_in_token)
+            && query.lookalikes.numbered.contains(&nth)
+        {
+            return Ok(integer);
         }
         match self.matches_by_type && query.lookalikes.are_parameters_marked.get(nth) == Some(&true) {
             true => self.eval_marked(expr, frame),

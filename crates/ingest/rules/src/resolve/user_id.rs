@@ -48,6 +48,10 @@ impl NumberedUser {
         self.is_number_in_token.then(|| self.number.clone())
     }
 
+    pub fn integer_in_token(&self) -> Option<Value<'static>> {
+        self.as_in_token().filter(|it| !matches!(it, Value::Real(_)))
+    }
+
     /// Whether this part of a definition's key may have the number. JSON and documents tell 7 from "7", so there the token decides.
     /// So it does if the part `is_shared`.
     fn may_be_in(&self, plan: &Plan, definition: usize, nth: usize, is_shared: bool) -> bool {

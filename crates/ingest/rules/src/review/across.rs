@@ -12,7 +12,7 @@ use crate::leaves::Field;
 use crate::parse::branch::Branch;
 use crate::parse::queries::Split;
 use crate::parse::query::{Query, Term};
-use crate::typing::{Database, Origin};
+use crate::typing::Origin;
 
 pub const SHARDS_DIFFER: &str =
     "this matches rows across shards, and the shards give these columns different types";
@@ -22,8 +22,9 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         return;
     }
     branches.iter().for_each(|branch| check_shards(query, branch, typing, report));
-    let inner = branches.iter().flat_map(|it| it.inner(&query.sources)).map(|it| it.branch);
-    for test in branches.iter().chain(inner).flat_map(|it| &it.tests) {
+    let inner = branches.iter().flat_map(|it| it.inner(&query.sources)).map(|it| (it.branch, it.is_negated));
+    let all = branches.iter().map(|it| (it, false)).chain(inner);
+    for (test, denies) in all.flat_map(|(branch, denies)| branch.tests.iter().map(move |it| (it, denies))) {
         // A table's kind is told from its columns, which could mislead within one source.
         let mut tags = HashSet::new();
         test.value.visit_leaves(&mut |term| {
@@ -31,7 +32,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             tags.insert(table.map(|it| &it.pattern.tag.name));
         });
         if tags.len() > 1 {
-            visit(&typing.of(&test.value), &test.span, report);
+            visit(&typing.of(&test.value), denies, &test.span, report);
         }
     }
 }
@@ -71,24 +72,32 @@ fn check_shards(query: &Query, branch: &Branch, typing: &Typing, report: &mut Re
 }
 
 /// Returns the type of each column and field that it reads.
-fn visit<'t>(typed: &Typed<'_, 't>, span: &Span, report: &mut Report) -> Vec<Type<'t>> {
+fn visit<'t>(typed: &Typed<'_, 't>, denies: bool, span: &Span, report: &mut Report) -> Vec<Type<'t>> {
     if typed.arguments.is_empty() {
         let is_stored = typed.of.column.is_some() || typed.of.sql == Sql::Untyped(Origin::Field);
         return Vec::from_iter(is_stored.then_some(typed.of));
     }
-    let read = Vec::from_iter(typed.arguments.iter().map(|it| visit(it, span, report)));
+    let read = Vec::from_iter(typed.arguments.iter().map(|it| visit(it, denies, span, report)));
     let stored = || typed.arguments.iter().zip(&read).filter(|(_, read)| !read.is_empty());
     let mut all = read.concat();
     all.sort_by_key(|it| it.database);
     all.dedup_by_key(|it| it.database);
-    // MongoDB's true is not 1.
-    let has_documents = all.iter().any(|it| it.database == Database::MongoDb)
-        && typed.function().is_some_and(Function::compares);
-    if all.len() > 1
-        && stored().nth(1).is_some()
-        && let Some((odd, _)) =
-            stored().find(|(it, _)| !is_written_alike(it.of) || it.of.sql == Sql::Boolean && has_documents)
-    {
+    if all.len() < 2 || stored().nth(1).is_none() {
+        return all;
+    }
+    // MongoDB's true is not 1, and a field may have either.
+    let meets_a_field = typed.function().is_some_and(Function::compares)
+        && stored()
+            .any(|(it, _)| matches!(it.of.sql, Sql::Untyped(Origin::Field) | Sql::Json(Origin::Field)));
+    let is_a_flag = |value: &Typed| {
+        value.of.sql == Sql::Boolean
+            || (denies || report.has_source_matches()) && value.choices().into_iter().any(is_bool_of_mysql)
+    };
+    if meets_a_field && stored().any(|(it, _)| is_a_flag(it)) {
+        let message =
+            "this compares a boolean with a value from another kind of database, which writes it otherwise";
+        report.error(Problem::new(span.clone(), message, "put both sides in `CAST(… AS integer)`"));
+    } else if let Some((odd, _)) = stored().find(|(it, _)| !is_written_alike(it.of)) {
         let message = format!(
             "this compares {} with a value from another kind of database, which writes it otherwise",
             odd.of.sql.noun()
@@ -100,6 +109,11 @@ fn visit<'t>(typed: &Typed<'_, 't>, span: &Span, report: &mut Report) -> Vec<Typ
         ));
     }
     all
+}
+
+/// MySQL describes a `bool` as this integer.
+fn is_bool_of_mysql(value: &Typed) -> bool {
+    value.function().is_none() && value.of.column.is_some_and(|it| it.type_name.starts_with("tinyint(1)"))
 }
 
 fn is_written_alike(of: Type) -> bool {

@@ -124,11 +124,14 @@ impl Walk<'_, '_> {
             matches!(it.expr, Expr::Leaf(Term::Parameter(_))) && it.of.may_be_subject && !it.of.is_subject
         };
         if equates_the_user_with_a_number(typed) && typed.arguments.iter().any(is_shared) {
-            self.report.warn(Problem::new(
-                    self.span.clone(),
-                    "this parameter is the user's id in one query and another value in the next, so the id '7' does not equal the number 7",
-                    "if it should, write `CAST(request.user_id() AS integer)`; if not, `CAST(request.user_id() AS text)`",
-                ));
+            let problem = Problem::new(
+                self.span.clone(),
+                "this parameter is the user's id in one query and another value in the next, so the id '7' does not equal the number 7",
+                "if it should, write `CAST(request.user_id() AS integer)`; if not, `CAST(request.user_id() AS text)`",
+            );
+            let is_refused = self.report.has_source_matches()
+                && typed.arguments.iter().any(|it| it.of.sort() == Some(NUMBER) && !is_shared(it));
+            if is_refused { self.report.error(problem) } else { self.report.warn(problem) }
         } else if equates_the_user_with_a_number(typed) {
             let there = "a user's id of '7' differs from 7, and here it equals the integer that it spells";
             self.report.differs(self.span, there, "check that these rows are meant to sync");

@@ -71,6 +71,7 @@ impl Queries {
         report.is_beyond_powersync = false;
         rivals::check(self, &tables, report);
         totals::check_rivals(self, report);
+        totals::check_other_rows(self, report);
     }
 }
 

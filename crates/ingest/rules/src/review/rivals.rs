@@ -99,14 +99,9 @@ fn warn(later: &Reader, earlier: &Reader, report: &mut Report) {
         lost.splice(COLUMNS_NAMED.., ["and more".to_owned()]);
     }
     let has_totals = |it: &Reader| it.query.grouping.as_ref().is_some_and(|it| it.grouping.has_totals());
+    // The review of totals reports those.
     if has_totals(later) != has_totals(earlier) {
-        let message = format!(
-            "this query and the one in line {} put rows and totals in one table, so a group whose id is also a row's replaces that row, \
-             or is replaced by it",
-            report.place(&earlier.query.span).line
-        );
-        let fix = "give the totals a table of their own, with `FROM table AS other_name`";
-        return report.warn(Problem::new(later.query.span.clone(), message, fix));
+        return;
     }
     let message = format!(
         "a user who gets a row from this query and from the one in line {} loses {}, since the last query's columns win",

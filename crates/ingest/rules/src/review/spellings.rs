@@ -1,15 +1,18 @@
-//! Refuses a config that has one test in two spellings which its source tells apart.
+//! Refuses a config that has one expression in two spellings which its source tells apart.
 //!
-//! `done = true` and `done = 1` have one fingerprint, since most sources take them for one. So have `json_extract` and `->>`. Two queries that differ in nothing else would
-//! share their rows, and so would the two sides of an `OR`.
+//! `done = true` and `done = 1` have one fingerprint, since most sources take them for one. So have `json_extract` and `->>`, and `0.1` and
+//! `0.1::float8`. Two queries that differ in nothing else would share their rows, and so would the two sides of an `OR`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+
+use itertools::Itertools;
 
 use super::SourceTable;
+use super::types::Typing;
 use crate::diagnostic::report::Report;
 use crate::diagnostic::{Diagnostic, Severity};
-use crate::expr::Expr;
-use crate::parse::query::{Form, Term};
+use crate::expr::{Expr, Mark, Polarity};
+use crate::parse::query::{Form, Query, Scalar, Term};
 use crate::plan::{Fault, Plan};
 use crate::typing::Database;
 
@@ -23,15 +26,7 @@ impl Plan {
                 let mut pattern = None;
                 let named = test.value.map_leaves(&mut |term| match term {
                     Term::Field(id, field) if let Some(table) = split.query.sources.table(*id) => {
-                        let heeds_marks = |table: &SourceTable| match Database::of(
-                            table.columns.iter().map(|it| (&it.class, it.modifier)),
-                        ) {
-                            Database::MongoDb => true,
-                            Database::MySql => test.value.extracts_json(),
-                            Database::Postgres => false,
-                        };
-                        let is_heeded = tables.iter().any(|it| table.pattern.reads(it) && heeds_marks(it));
-                        pattern = pattern.or(is_heeded.then_some(&table.pattern));
+                        pattern = pattern.or(Some(&table.pattern));
                         Expr::Leaf(Some((table.pattern.name(), field.clone())))
                     }
                     _ => Expr::Leaf(None),
@@ -41,16 +36,16 @@ impl Plan {
                 }
             }
         }
-        let report = Report::new(&self.queries.config);
+        let (report, tables) = (Report::new(&self.queries.config), Vec::from_iter(tables));
         let counterparts = by_test.into_values().filter(|all| {
-            let first = all[0].2.value.marks();
-            all.iter().any(|it| it.2.value.marks() != first)
+            !all.iter().map(|it| it.2.value.marks()).all_equal()
+                && !all.iter().map(|it| meaning(&it.1.query, &it.2.value, &tables)).all_equal()
         });
         let mut faults = Vec::new();
         for (stream, split, test, pattern) in counterparts.flatten() {
             let error = Diagnostic {
                 severity: Severity::Error,
-                message: "the config has this test in two spellings that the source tells apart, as it does true and 1, or `json_extract` and `->>`".into(),
+                message: "the config has this expression in two spellings that the source tells apart, as it does true and 1, `0.1` and `0.1::float8`, or `json_extract` and `->>`".into(),
                 fix: "write it in one way throughout; to match two types, write `… IN (true, 1)`".into(),
                 place: report.place(&test.span),
             };
@@ -64,4 +59,20 @@ impl Plan {
         faults.sort_by_key(|it| (it.error.place.bytes.start, it.definition));
         faults
     }
+}
+
+/// What the source makes of a value's marks: those of booleans and paths if it heeds them, and the operators that its reals get.
+fn meaning(query: &Query, value: &Scalar, tables: &[&SourceTable]) -> (Vec<Mark>, Option<Expr<()>>) {
+    let no_parameters = BTreeMap::new();
+    let typing = Typing::new(query, tables, &no_parameters);
+    let typed = typing.of(value);
+    let is_heeded = match typed.of.database {
+        Database::MongoDb => true,
+        Database::MySql => value.extracts_json(),
+        Database::Postgres => false,
+    };
+    let marks = value.marks().into_iter().filter(|_| is_heeded);
+    let lowered = (value.any_part(&Expr::is_real_constant))
+        .then(|| typed.lowered(Polarity::Either, &Term::clone).map_leaves(&mut |_| Expr::Leaf(())));
+    (marks.map(|it| if it >= Mark::Exponent { Mark::None } else { it }).collect(), lowered)
 }

@@ -1,5 +1,7 @@
 //! Refuses totals of which a tablet would lose a row, because two groups can have one id.
 
+use indexmap::IndexMap;
+
 use super::types::{Sql, Typing};
 use crate::diagnostic::report::{Problem, Report};
 use crate::expr::{Expr, Function};
@@ -10,6 +12,7 @@ use crate::parse::branch::Branch;
 use crate::parse::grouping::Grouped;
 use crate::parse::queries::{Queries, Split};
 use crate::parse::query::{ItemKind, Query, Scalar, Table, Term};
+use crate::planner::output::Output;
 use crate::typing::Database;
 
 const FIX: &str = "make the id of just what the rows are grouped by, as in `channel AS id` or `channel || '.' || day AS id`";
@@ -76,6 +79,32 @@ pub fn check_rivals(queries: &Queries, report: &mut Report) {
             let fix = "add what is compared with the request to GROUP BY and to the id, or give one of the two another alias";
             report.error(Problem::new((*span).clone(), message, fix));
         }
+    }
+}
+
+/// The writer keeps totals in order only against other totals of the same table.
+pub fn check_other_rows(queries: &Queries, report: &mut Report) {
+    let mut by_client_table = IndexMap::<_, Vec<_>>::new();
+    for Split { query, .. } in queries.entries.iter().flatten().filter(|it| it.query.is_synced) {
+        let Some(table) = Output::of(query, report).ok().and_then(|it| query.sources.table(it.table)) else {
+            continue;
+        };
+        let counted = totals_of(query).map(|_| table.pattern.name());
+        by_client_table
+            .entry(table.alias.as_ref().unwrap_or(&table.pattern.table))
+            .or_default()
+            .push((query, counted));
+    }
+    for all in by_client_table.into_values() {
+        let Some(&(first, counted)) = all.iter().find(|it| it.1.is_some()) else { continue };
+        let Some((other, _)) = all.iter().find(|it| it.1 != counted) else { continue };
+        let message = format!(
+            "the query in line {} puts other rows in the table of these totals, and where two have one id, a tablet could show either",
+            report.place(&other.span).line
+        );
+        let fix = "give the totals a table of their own, with `FROM table AS other_name`";
+        let problem = Problem::new(first.span.clone(), message, fix);
+        if report.has_source_matches() { report.error(problem) } else { report.warn(problem) }
     }
 }
 

@@ -13,7 +13,7 @@ use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
 use crate::expr::{Expr, Function as F, Polarity, in_simple_case};
 use crate::parse::queries::Split;
-use crate::parse::query::{Form, Scalar, Test};
+use crate::parse::query::{Form, Term, Test};
 use crate::source_types::TypeModifier;
 use crate::typing::{Database, Origin, Place};
 
@@ -66,10 +66,15 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                     "write `CAST(… AS text)` for the text that tablets get",
                 ))
             }
-            (Form::PathAfterArrow, _) if is_json_of_postgres(&typing.of(value).arguments[0]) => Some((
-                "Postgres takes this for a key, and PowerSync Service for a path",
-                "write `json_extract(doc, '$.a.b')`, or one key after each arrow, as in `doc -> 'a' ->> 'b'`",
-            )),
+            (Form::ComputedPathAfterArrow, _) if !report.has_source_matches() => None,
+            (Form::PathAfterArrow | Form::ComputedPathAfterArrow, _)
+                if is_json_of_postgres(&typing.of(value).arguments[0]) =>
+            {
+                Some((
+                    "Postgres takes this for a key, and PowerSync Service for a path",
+                    "write `json_extract(doc, '$.a.b')`, or one key after each arrow, as in `doc -> 'a' ->> 'b'`",
+                ))
+            }
             (Form::OrderAfterEquality, Database::MySql) => Some((
                 "MySQL works these comparisons out from the left, and queries from the right",
                 "add parentheses, as in `done = (n > 1)`",
@@ -92,17 +97,9 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             }
             (Form::SumOfDates, Database::MySql) => sum_of_dates(&typing.of(value)),
             (Form::InexactConstant, Database::Postgres | Database::MySql) => Some((
-                "the source works this constant out in decimal, and gets another number than queries do",
+                "the source works this constant out in another type, and gets another number than queries do",
                 "write its value",
             )),
-            (Form::Exponent, Database::MySql)
-                if expressions(query, branches).iter().any(|it| rounds_exactly(&typing.of(it.0), value)) =>
-            {
-                Some((
-                    "MySQL takes a number with an exponent for a real, and so rounds what is made of it otherwise",
-                    "write it without the exponent",
-                ))
-            }
             (Form::MixedConstants, Database::Postgres | Database::MySql) => Some((
                 "the source converts constant text that it compares with a number, and queries do not",
                 "write both as numbers, or both in quotes",
@@ -136,6 +133,15 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             report.error(Problem::new(span.clone(), message, fix));
         }
     }
+    if database == Database::MongoDb && report.has_source_matches() {
+        for (_, span, _) in
+            expressions(query, branches).into_iter().filter(|it| computes_with_an_element(&typing.of(it.0)))
+        {
+            let message = "MongoDB computes exactly with a `Decimal128`, and queries cannot tell one from a double in an array";
+            let fix = "put what is read from the element in `CAST(… AS numeric)`, or for a double in `CAST(… AS real)`";
+            report.error(Problem::new(span.clone(), message, fix));
+        }
+    }
     let inner = branches.iter().flat_map(|it| it.inner(&query.sources));
     let inner = inner.flat_map(|it| &it.branch.tests).map(|it| (it, true));
     for (test, is_inner) in inner.chain(branches.iter().flat_map(|it| &it.tests).map(|it| (it, false))) {
@@ -152,6 +158,16 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             report.error(Problem::new(test.span.clone(), message, "write `->>`"));
         }
     }
+}
+
+/// Whether some arithmetic reads a document's element, or a member of one, with no cast.
+fn computes_with_an_element(value: &Typed) -> bool {
+    let is_uncast = |it: &Typed| {
+        it.of.sql == Sql::Untyped(Origin::Field) && it.expr.any_leaf(|it| matches!(it, Term::Element(_)))
+    };
+    matches!(value.function(), Some(F::Add | F::Subtract | F::Multiply | F::Divide))
+        && value.arguments.iter().any(is_uncast)
+        || value.arguments.iter().any(computes_with_an_element)
 }
 
 fn is_json_of_postgres(json: &Typed) -> bool {
@@ -186,13 +202,6 @@ fn divides_whole_constants(value: &Typed) -> bool {
         && matches!(value.of.sql, Sql::Integer | Sql::Number)
         && value.expr.any_part(&|it| matches!(it.as_literal(), Some(Value::Integer(_))))
         || value.arguments.iter().any(divides_whole_constants)
-}
-
-/// Whether some part rounds an exact number that is made of this constant.
-fn rounds_exactly(value: &Typed, constant: &Scalar) -> bool {
-    let is_exact = |it: &Typed| it.of.sql == Sql::Decimal && it.expr.any_part(&|it| it == constant);
-    value.function().is_some_and(|it| it.rounds() || it == F::CastInteger) && is_exact(&value.arguments[0])
-        || value.arguments.iter().any(|it| rounds_exactly(it, constant))
 }
 
 /// Whether a request's JSON is compared with a constant. No column tells the table of operators whose meaning that has.

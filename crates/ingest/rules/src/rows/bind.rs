@@ -12,7 +12,7 @@ use super::{
     Remedy, Renamed, Star, View,
 };
 use crate::expr::encode::push_string;
-use crate::expr::{Collation, Expr, Function, Literal, Polarity};
+use crate::expr::{Collation, Expr, Function, Mark, Polarity};
 use crate::fit::letter_case::{CASES, Partner};
 use crate::fit::members::is_member;
 use crate::leaves::Field;
@@ -235,8 +235,8 @@ impl<'a> Binder<'a> {
         let shares_typed_buckets = self.shares_typed_buckets;
         // `WHERE bucket.admin` compares no field, so it holds for both true and 1.
         for (nth, key) in keys.iter().enumerate().filter(|_| shares_typed_buckets) {
-            if let Expr::Literal(Literal(flag @ Value::Integer(0 | 1), is_boolean)) = key {
-                let is_tagged = *is_boolean && self.has_booleans;
+            if let Some(flag @ Value::Integer(0 | 1)) = key.as_literal() {
+                let is_tagged = key.mark() == Mark::Boolean && self.has_booleans;
                 let other = if is_tagged { flag.clone() } else { Tagged::put(Tag::Boolean, flag.clone()) };
                 other_spellings.push((nth, Expr::literal(other)));
             } else if !self.has_booleans {

@@ -5,7 +5,7 @@ use indexmap::IndexMap;
 use super::bind::Binder;
 use super::{Bound, Cell, Entry, Object, OtherFields};
 use crate::expr::encode::push_string;
-use crate::expr::{Expr, Function};
+use crate::expr::{Expr, Function, Sending};
 use crate::leaves::Field;
 use crate::plan::selection::Member;
 use crate::review::documents::{is_path, masks_of, may_absorb_null};
@@ -65,6 +65,11 @@ impl Binder<'_> {
         // 2.5 and the decimals 2.5 and 2.50 are one group, so they must give one row of totals.
         if self.selection.grouping.as_ref().is_some_and(|it| it.has_totals()) {
             synced = Expr::Call(Function::AsGrouped, vec![synced, self.tester.key(&bound.expr)]);
+            // An id is text on tablets, so its type does not show.
+            if let number @ Expr::Call(Function::IntegerIfSpelt, _) = self.as_in_an_id(value, synced.clone())
+            {
+                synced = Expr::Call(Function::Sent, vec![number, Expr::integer(Sending::Plain as i64)]);
+            }
         }
         Bound { expr: synced, ..bound }
     }

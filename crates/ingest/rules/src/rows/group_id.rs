@@ -2,6 +2,8 @@
 //!
 //! That is the query's own id, unless it is NULL or could be another group's. Then it is a JSON array of the id's [parts](crate::groups::id).
 
+use bucketsync_model::Value;
+
 use super::bind::Binder;
 use super::{Bound, Cell};
 use crate::expr::{Expr, Function as F};
@@ -34,7 +36,7 @@ impl Binder<'_> {
                 let spelt = text(self.exact(part.value));
                 doubts.push(Expr::Call(F::Instr, vec![spelt, Expr::text(&end.to_string())]));
             }
-            values.push(value);
+            values.push(with_nan_as_text(self.as_in_an_id(part.grouped.unwrap_or(part.value), value)));
         }
         let is_alone = values.len() == 1;
         let mut array = Expr::Call(F::IdOfKey, values);
@@ -66,4 +68,9 @@ impl Binder<'_> {
 
 fn text(value: Expr<Cell>) -> Expr<Cell> {
     Expr::Call(F::CastText, vec![value])
+}
+
+fn with_nan_as_text(value: Expr<Cell>) -> Expr<Cell> {
+    let is_nan = Expr::Call(F::Equal, vec![value.clone(), Expr::literal(Value::NAN)]);
+    Expr::Call(F::Case, vec![is_nan, Expr::text("NaN"), value])
 }

@@ -3,8 +3,10 @@
 use super::bind::Binder;
 use super::{Bound, Cell, Failed, Row};
 use crate::expr::{Expr, Failure, Function};
+use crate::fit::booleans::is_uncast;
 use crate::groups::{Aggregate, Direction, Input, Keeps, SEPARATOR, Sorting, Total, push_input};
 use crate::leaves::Field;
+use crate::plan::selection::{Member, Shape};
 use crate::typing::Database;
 
 /// For a row's group and values together. Several of them fit a page of the row index, and in hexadecimal they leave room for a bucket's parameters.
@@ -78,8 +80,34 @@ impl Binder<'_> {
 
     /// A value of which only equality matters.
     fn unordered(&mut self, value: &Expr<Field>, of_totals: bool) -> Sorted {
-        let sorted @ Sorted { sorting, .. } = self.sorted(value, Direction::default());
-        Sorted { sorting: sorting.of_any_field(of_totals), ..sorted }
+        let mut sorted = self.sorted(value, Direction::default());
+        sorted.value.expr = self.as_in_an_id(value, sorted.value.expr);
+        Sorted { sorting: sorted.sorting.of_any_field(of_totals), ..sorted }
+    }
+
+    /// A document's 7 and "7" would give two rows of totals one id, so they are one group, unless the row shows which it has.
+    pub(super) fn as_in_an_id(&self, value: &Expr<Field>, bound: Expr<Cell>) -> Expr<Cell> {
+        let (Some(grouping), Shape::Object { members, .. }) =
+            (&self.selection.grouping, &self.selection.shape)
+        else {
+            return bound;
+        };
+        let is_merged = |by: &Expr<Field>| {
+            let shows_it = |member: &Member| {
+                matches!(member, Member::Named(name, selected) if name != "id"
+                    && grouping.totals().iter().all(|it| it.name != *name)
+                    && selected.any_part(&|it| it == by))
+            };
+            is_uncast(by) && !members.iter().any(shows_it)
+        };
+        let gives = |by: &Expr<Field>| value == by || value.any_choice(&|it| it == by);
+        match self.document.is_some()
+            && grouping.has_totals()
+            && grouping.by.iter().any(|it| gives(it) && is_merged(it))
+        {
+            true => Expr::Call(Function::IntegerIfSpelt, vec![bound]),
+            false => bound,
+        }
     }
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {

@@ -213,7 +213,8 @@ impl View<'_> {
         use ColumnType as C;
         let is_misread = |nth: &usize| match self.types[*nth] {
             (C::Array(element), _) => matches!(**element, C::Date | C::Timestamp | C::LocalTimestamp),
-            (C::Float, TypeModifier::Scale(_)) | (C::BigInteger, TypeModifier::DividesExactly) => true,
+            (C::Float, TypeModifier::Scale(_) | TypeModifier::Year)
+            | (C::BigInteger, TypeModifier::DividesExactly) => true,
             (class, modifier) => {
                 matches!(class, C::IsoTimestamp | C::Json)
                     || matches!(modifier, TypeModifier::DigitDate { .. })

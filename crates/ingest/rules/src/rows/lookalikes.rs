@@ -9,6 +9,10 @@ impl BoundSelection {
     pub(super) fn mark_lookalikes(&mut self, lookalikes: &Lookalikes) -> Vec<(usize, Expr<Cell>)> {
         let (marked, mut others) = (|value| Expr::Call(F::MarkedLookalike, vec![value]), Vec::new());
         for (nth, value) in self.matched_values().enumerate() {
+            if lookalikes.numbered.contains(&nth) {
+                let number = Expr::Call(F::IntegerIfSpelt, vec![value.clone()]);
+                others.push((nth, Expr::Call(F::Nullif, vec![number, value.clone()])));
+            }
             if lookalikes.marked.contains(&nth) {
                 *value = marked(value.clone());
             } else if lookalikes.in_both_spellings.contains(&nth) {

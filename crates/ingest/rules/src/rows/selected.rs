@@ -28,6 +28,19 @@ impl Tester<'_> {
                 false => self.selected(argument),
             }
         }));
+        if function == F::Coalesce
+            && self.chooses_zero_dates
+            && value.arguments[..count - 1].iter().any(may_not_exist)
+        {
+            let Expr::Call(_, mut choices) = value.passing_on(arguments) else {
+                unreachable!("it is a call")
+            };
+            let last = choices.pop();
+            let is_there =
+                |it| Expr::Call(F::Not, vec![Expr::Call(F::Is, vec![self.lowered(it), Expr::NULL])]);
+            let arms = value.arguments.iter().zip(choices).flat_map(|(it, choice)| [is_there(it), choice]);
+            return Expr::Call(F::Case, arms.chain(last).collect());
+        }
         if function != F::Nullif {
             return value.passing_on(arguments);
         }
@@ -95,4 +108,12 @@ impl Tester<'_> {
             other => other,
         }
     }
+}
+
+/// Whether it may be a date such as `0000-00-00`, which is NULL to tablets and not to MySQL.
+fn may_not_exist(value: &Typed) -> bool {
+    value
+        .choices()
+        .iter()
+        .any(|it| it.function().is_none() && it.of.database == Database::MySql && it.of.sql.is_time())
 }

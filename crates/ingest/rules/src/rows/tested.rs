@@ -17,10 +17,14 @@ pub struct Tester<'a> {
     options: ValueOptions,
     keeps_json_nulls: bool,
     pub(super) has_simple_case: bool,
+    /// Earlier releases had a selected `coalesce` pass over a date that does not exist.
+    pub(super) chooses_zero_dates: bool,
     /// For each array that the query expands.
     elements: Vec<Type<'a>>,
     /// The same for [`Self::has_ascii_case`].
     pub ascii_elements: Vec<Option<bool>>,
+    /// The same for [`Self::has_full_case`].
+    full_elements: Vec<bool>,
 }
 
 impl<'a> Leaves<'a, Cell> for Tester<'a> {
@@ -57,8 +61,10 @@ impl<'a> Tester<'a> {
             options,
             keeps_json_nulls,
             has_simple_case,
+            chooses_zero_dates: plan.has_source_matches(),
             elements: Vec::new(),
             ascii_elements: Vec::new(),
+            full_elements: Vec::new(),
         }
     }
 
@@ -66,6 +72,21 @@ impl<'a> Tester<'a> {
     pub(super) fn expand(&mut self, array: &Expr<Cell>) {
         self.elements.push(Typed::new(array, self).of.element());
         self.ascii_elements.push(self.has_ascii_case(array));
+        self.full_elements.push(self.has_full_case(array));
+    }
+
+    /// Whether it is made of text whose own collation has Unicode's special cases. That prevails over the database's.
+    fn has_full_case(&self, value: &Expr<Cell>) -> bool {
+        value.any_choice(&|it| match *it {
+            Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => {
+                self.types.get(index).is_some_and(|it| it.1 == TypeModifier::FullCase)
+            }
+            Expr::Leaf(Cell::Element(nth)) => self.full_elements[nth],
+            Expr::Call(function, ref operands) => {
+                !function.gives_number() && operands.iter().any(|it| self.has_full_case(it))
+            }
+            Expr::Literal(_) => false,
+        })
     }
 
     pub(super) fn type_of_value(&self, value: &Expr<Cell>) -> Type<'a> {
@@ -132,7 +153,7 @@ impl<'a> Tester<'a> {
 
     fn finished(&self, mut lowered: Expr<Cell>) -> Expr<Cell> {
         if self.has_simple_case {
-            lowered.simplify_case();
+            lowered.simplify_case_unless(&|it| self.has_full_case(it));
         }
         self.heeding_ascii_case(if self.keeps_json_nulls {
             lowered.keeping_json_nulls(false)

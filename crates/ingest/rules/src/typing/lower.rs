@@ -132,9 +132,12 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
                 Read::Through(functions) => matches!(functions, [F::Lower | F::Rtrim | F::CastTimestamptz]),
                 Read::Exact | Read::Respelt(_) => true,
                 Read::SortedAgainst { is_padded, .. } => *is_padded,
-                Read::AsIs | Read::WithoutZone | Read::NoBoolean | Read::MemberReal | Read::MemberJson => {
-                    false
-                }
+                Read::AsIs
+                | Read::ShiftCount(_)
+                | Read::WithoutZone
+                | Read::NoBoolean
+                | Read::MemberReal
+                | Read::MemberJson => false,
             })
         })
     }
@@ -183,6 +186,7 @@ fn read<Leaf: Clone>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
     match read {
         Read::AsIs => value,
         Read::Through(functions) => functions.iter().fold(value, |value, it| folded(call(*it, [value]))),
+        Read::ShiftCount(bits) => call(F::ShiftCount, [value, Expr::integer(*bits)]),
         Read::WithoutZone => call(F::Rtrim, [value, Expr::text("Z")]),
         Read::MemberText => member_text(value),
         Read::MemberJson => match value {

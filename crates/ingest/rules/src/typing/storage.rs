@@ -23,7 +23,9 @@ pub fn of_call(function: F, operands: &[Type], gives: Sql) -> Kinds {
         | F::Like
         | F::CompareTimes => INTEGER | null,
         _ if function.is_comparison() => INTEGER | null,
-        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::AsFiled | F::Finite => first.kinds,
+        F::JsonArray | F::JsonOfNumber | F::LegacyJsonNulls | F::AsFiled | F::Finite | F::AsKey => {
+            first.kinds
+        }
         _ if function.gives_time() || function.gives_interval() => TEXT | null,
         F::Epoch | F::CastReal => REAL | null,
         F::EndOf | F::OwnSlotOf | F::DeadlineOf | F::WantsSpares => NUMBER | NULL,

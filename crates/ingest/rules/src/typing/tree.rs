@@ -5,8 +5,8 @@ use bucketsync_model::Value;
 use super::letters::{Letters, depends_on_the_session};
 use super::storage;
 use super::table::{self, Entry, Operand};
-use super::types::{NULL, NUMBER, Origin, Sql, TEXT, Type};
-use crate::expr::{Expr, Function as F};
+use super::types::{Database, NULL, NUMBER, Origin, Sql, TEXT, Type};
+use crate::expr::{Expr, Function as F, Mark};
 use crate::source_types::{Quirks, ValueOptions};
 
 /// What an expression's leaves stand for.
@@ -41,7 +41,8 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             Expr::Leaf(term) => leaf(leaves.type_of(term)),
             Expr::Call(F::Finite, constant) => return Self::new(&constant[0], leaves),
             Expr::Call(function, arguments) => {
-                let arguments = Vec::from_iter(arguments.iter().map(|it| Self::new(it, leaves)));
+                let mut arguments = Vec::from_iter(arguments.iter().map(|it| Self::new(it, leaves)));
+                Self::heed_marks(*function, &mut arguments);
                 let operands = Vec::from_iter(arguments.iter().map(Self::operand));
                 let entry = table::look_up(*function, &operands, leaves.options());
                 Self { expr, of: of_call(*function, &operands, entry.gives), arguments, entry }
@@ -57,6 +58,21 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             typed.of.sql = Sql::Unknown;
         }
         typed
+    }
+
+    /// Gives each constant that was written as a real that type. A constant is of no source, so the other operands tell whose rules apply.
+    fn heed_marks(function: F, operands: &mut [Self]) {
+        let database = operands.iter().map(|it| it.of.database).max().unwrap_or_default();
+        // Beside any other number, Postgres widens a real of 32 bits.
+        let stays_single = function.chooses() || operands.iter().any(|it| it.of.sql == Sql::Single);
+        for operand in operands.iter_mut().filter(|it| it.of.sql == Sql::Decimal) {
+            operand.of.sql = match (operand.expr.mark(), database) {
+                (Mark::Single, Database::Postgres) if stays_single => Sql::Single,
+                (Mark::Single | Mark::Double, Database::Postgres | Database::MySql)
+                | (Mark::Exponent, Database::MySql) => Sql::Real,
+                _ => Sql::Decimal,
+            };
+        }
     }
 
     pub(super) fn operand(&self) -> Operand<'e, 't> {
@@ -138,6 +154,9 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
         is_subject: false,
         may_be_subject: false,
         is_zero_null: false,
+        is_year: function.chooses()
+            && gives.is_year
+            && (function == F::Nullif || !any(|it| !it.is_year && it.sql != Sql::Null)),
         is_running: function == F::Now || gives.sql.is_time() && any(|it| it.is_running),
         subsecond_digits: match (function, gives.sql) {
             (F::Nullif, _) => types[0].subsecond_digits,

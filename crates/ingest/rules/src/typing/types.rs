@@ -156,6 +156,7 @@ impl Database {
                 _,
                 TypeModifier::DividesExactly
                 | TypeModifier::Bits
+                | TypeModifier::Year
                 | TypeModifier::DigitDate { .. }
                 | TypeModifier::UnlikeItsText
                 | TypeModifier::Collated(_)
@@ -263,6 +264,8 @@ pub struct Type<'t> {
     pub is_binary_json: bool,
     /// Whether it is MySQL's `BIT`, which conditions read as a number and tablets would get as a blob.
     pub is_bits: bool,
+    /// Whether it is MySQL's `YEAR`, or a choice among those.
+    pub is_year: bool,
     /// Whether it is MySQL's date in a column that cannot be NULL, where the zero date passes `IS NULL`.
     pub is_zero_null: bool,
     /// Whether it is made of the clock's time.
@@ -310,7 +313,11 @@ impl<'t> Type<'t> {
     /// That of a column which may be NULL. A column that holds a document has the type of that document's fields.
     pub fn of_class(class: &'t ColumnType, modifier: TypeModifier, database: Database) -> Self {
         use ColumnType as C;
-        let scale = if let TypeModifier::Scale(scale) = modifier { Some(scale) } else { None };
+        let scale = match modifier {
+            TypeModifier::Scale(scale) => Some(scale),
+            TypeModifier::Year => Some(0),
+            _ => None,
+        };
         let (sql, kinds) = match class {
             C::Boolean => (Sql::Boolean, INTEGER),
             C::Integer | C::BigInteger => (Sql::Integer, INTEGER),
@@ -364,6 +371,7 @@ impl<'t> Type<'t> {
                 || modifier == TypeModifier::Bits,
             is_binary_json: matches!(modifier, TypeModifier::BinaryJson { .. }),
             is_bits: modifier == TypeModifier::Bits,
+            is_year: modifier == TypeModifier::Year,
             subsecond_digits: match sql {
                 Sql::Time | Sql::Timestamp { .. } => 6,
                 Sql::Untyped(Origin::Field) => 3,

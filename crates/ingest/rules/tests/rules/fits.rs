@@ -173,6 +173,27 @@ fn a_config_in_service_matches_by_bytes_until_a_deploy_says_otherwise() {
 }
 
 #[test]
+fn a_collated_column_of_a_parent_is_listed_too() {
+    let mut tables = [table(ColumnType::FoldedText)];
+    let collation =
+        Collation { folding: Folding::CaseAndAccents, ignores_padding: false, is_by_letter: true };
+    tables[0].columns[0].modifier = TypeModifier::Collated(collation);
+    let id = SourceColumn { name: "id".into(), ..table(ColumnType::Integer).columns.remove(0) };
+    tables[0].columns.extend([SourceColumn { name: "parent".into(), ..id.clone() }, id]);
+    let query = "SELECT * FROM t WHERE parent IN (SELECT o.id FROM t AS o WHERE o.a = auth.user_id())";
+    let config = json!({"config": {"edition": 3}, "streams": {"s": {"query": query}}}).to_string();
+    let [new, earlier] = [false, true].map(|is_earlier| {
+        let plan = Plan::compile_joined(&config).unwrap();
+        let plan = if is_earlier { plan.with_earlier_matches() } else { plan };
+        let fit = plan.best_fit(&tables, false);
+        plan.fitted(fit)
+    });
+    assert!(new.definitions().iter().any(|it| it.is_joined()));
+    assert!(earlier.review(&tables).iter().any(|it| it.fix.contains("matches: source")));
+    assert!(new.unnamed_matches(|| Some(earlier)).is_some());
+}
+
+#[test]
 fn two_collations_are_refused_in_a_list_or_among_shards_even_before_the_fit() {
     let with = |folding| {
         let mut it = table(ColumnType::FoldedText);
@@ -204,4 +225,44 @@ fn two_collations_are_refused_in_a_list_or_among_shards_even_before_the_fit() {
         r#"["Ann"]"#
     );
     assert!(is_refused(&owned, &loose) && !is_refused(&owned, &exact));
+}
+
+#[test]
+fn a_config_in_service_reads_a_computed_key_as_a_path_until_a_deploy_says_otherwise() {
+    let tables = [table(ColumnType::Text)];
+    let new = |value: &str, matches: Option<&str>| {
+        let stream =
+            json!({"auto_subscribe": true, "query": format!("SELECT a AS id FROM t WHERE a = {value}")});
+        let mut config = json!({"config": {"edition": 3}, "streams": {"s": stream}});
+        matches.into_iter().for_each(|it| config["config"]["matches"] = it.into());
+        Plan::compile(&config.to_string()).unwrap()
+    };
+    let granted = |plan: &Plan| {
+        let claims = json!({"k": "$.org", "org": "by path", "$.org": "by key"});
+        let querier = plan.querier(claims.as_object().unwrap(), None, true, &[]);
+        querier.resolve(plan, Limits::default(), |_, _, _| {}).unwrap().remove(0).parameters
+    };
+    let (by_key, by_path) = (r#"["by key"]"#, r#"["by path"]"#);
+    for value in ["auth.parameters() ->> auth.parameter('k')", "auth.parameter(auth.parameter('k'))"] {
+        let earlier = || new(value, None).with_earlier_matches();
+        let plans = [new(value, None), earlier(), new(value, Some("powersync"))];
+        assert_eq!(plans.each_ref().map(granted), [by_key, by_path, by_path]);
+        let warns = |plan: &Plan| plan.review(&tables).iter().any(|it| it.fix.contains("matches: source"));
+        assert_eq!(plans.each_ref().map(warns), [false, true, false]);
+        assert!(new(value, None).unnamed_matches(|| Some(earlier())).is_some());
+        assert!(new(value, Some("source")).unnamed_matches(|| Some(earlier())).is_none());
+    }
+    assert_eq!(granted(&new("json_extract(auth.parameters(), auth.parameter('k'))", None)), by_path);
+}
+
+#[test]
+fn a_table_is_compared_again_once_its_constant_has_become_a_real() {
+    let [exact, real] = ["0.1", "0.1::float8"].map(|it| {
+        let stream = json!({"query": format!("SELECT a AS id FROM t WHERE a * {it} > 0.3")});
+        Plan::compile(&json!({"config": {"edition": 3}, "streams": {"s": stream}}).to_string()).unwrap()
+    });
+    let (definition, tables) = (&real.definitions()[0], [table(ColumnType::Integer)]);
+    assert_eq!(definition.fingerprint, exact.definitions()[0].fingerprint);
+    assert!(real.may_write_otherwise(&exact, definition, &tables));
+    assert!(!real.may_write_otherwise(&real, definition, &tables));
 }

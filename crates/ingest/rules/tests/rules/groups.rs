@@ -271,3 +271,23 @@ fn an_id_may_have_the_digit_of_a_boolean_before_the_columns_are_known() {
         json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}});
     Plan::compile_joined(&config.to_string()).unwrap();
 }
+
+#[test]
+fn totals_share_the_clients_table_with_no_other_rows() {
+    let config = |other: &str, matches: &str| {
+        let queries = ["SELECT a AS id, count(*) AS n FROM t AS counts GROUP BY a", other];
+        json!({"config": {"edition": 3, "matches": matches}, "streams": {"s": {"queries": queries}}})
+            .to_string()
+    };
+    for (other, is_refused) in [
+        ("SELECT id, 0 AS n FROM t AS counts", true),
+        ("SELECT id, 0 AS n FROM u AS counts", true),
+        ("SELECT a AS id, count(*) AS n FROM u AS counts GROUP BY a", true),
+        ("SELECT a AS id, count(n) AS n FROM t AS counts GROUP BY a", false),
+        ("SELECT id, 0 AS n FROM t", false),
+    ] {
+        let refusal = error(&config(other, "source"), table());
+        assert_eq!(refusal.is_some_and(|it| it.contains("a table of their own")), is_refused, "{other}");
+        assert_eq!(error(&config(other, "powersync"), table()), None, "{other}");
+    }
+}

@@ -234,6 +234,8 @@ fn a_user_id_that_meets_a_number_is_named_as_a_difference() {
         );
         let is_told = |config: &str| findings(config).iter().any(|it| it.message.contains("the id '7'"));
         assert_eq!(is_told(&config), expected, "{filter}");
+        let is_refused = findings(&config).iter().any(|it| it.severity == Error);
+        assert_eq!(is_refused, expected, "{filter}");
         for kind in ["integer", "text"] {
             let advised = config
                 .replace("SELECT request.user_id()", &format!("SELECT CAST(request.user_id() AS {kind})"));

@@ -537,3 +537,29 @@ fn of_user_is_trusted_only_if_it_gives_every_tenant_that_a_query_does() {
         assert_eq!(plan.line_beyond_of_user().is_none(), is_trusted, "{query} beside {of_user}");
     }
 }
+
+#[test]
+fn a_bool_of_mysql_meets_a_documents_field_only_as_an_integer() {
+    let mut rows = table("default", "t", ColumnType::Integer, TypeModifier::DividesExactly);
+    rows.columns[2].type_name = "tinyint(1)".into();
+    let mut bans = table("directory", "bans", ColumnType::Document, TypeModifier::None);
+    bans.columns.drain(..2);
+    let tables = [rows, bans];
+    let advice = |test: &str, is_earlier: bool| {
+        let query =
+            format!("SELECT id FROM t WHERE {}", test.replace("bans", r#""directory.public".bans AS b"#));
+        let plan = compile(&[&query], json!({}), &usual()).unwrap();
+        let plan = if is_earlier { plan.with_earlier_matches() } else { plan };
+        plan.review(&tables).into_iter().find(|it| it.severity == Severity::Error).map(|it| it.fix)
+    };
+    let cast = Some("put both sides in `CAST(… AS integer)`".to_owned());
+    let denial = "NOT EXISTS (SELECT 1 FROM bans WHERE b.flag = coalesce(t.a, 0))";
+    let grant = "a IN (SELECT b.flag FROM bans)";
+    assert_eq!(
+        [advice(denial, false), advice(denial, true), advice(grant, false)],
+        [(); 3].map(|()| cast.clone())
+    );
+    assert_eq!(advice(grant, true), None);
+    let advised = "NOT EXISTS (SELECT 1 FROM bans WHERE CAST(b.flag AS integer) = CAST(t.a AS integer))";
+    assert_eq!(advice(advised, false), None);
+}

@@ -102,6 +102,9 @@ impl Type {
             Self::Date | Self::Timestamp | Self::TimestampTz if datetime::is_far(text) => {
                 self.far_time(text, options)
             }
+            Self::Array { .. } if text.starts_with('[') => {
+                structured::with_bounds(self, text, options).map(|json| Value::Text(json.into()))
+            }
             Self::Array { .. } if self.has_stand_ins() => {
                 structured::with_far_times(self, text, options).map(|json| Value::Text(json.into()))
             }
@@ -122,7 +125,7 @@ impl Type {
         Some(FarTime { text: &text, synced: "" }.value())
     }
 
-    /// Whether any of its values has a [stand-in](Self::stand_in).
+    /// Whether any of its values has a [stand-in](Self::stand_in), other than for an array's bounds.
     pub fn has_stand_ins(&self) -> bool {
         match self {
             Self::Domain(base) => base.has_stand_ins(),

@@ -21,6 +21,15 @@ pub(super) fn with_far_times(ty: &Type, text: &str, options: ValueOptions) -> Op
     String::from_utf8(json.out).ok()
 }
 
+/// The same for an array that has bounds, as `[0:1]={1,2}` does. White space after the JSON spells their bits, so it has the
+/// elements of `{1,2}`, and yet equals only an array with the same bounds.
+pub(super) fn with_bounds(ty: &Type, text: &str, options: ValueOptions) -> Option<String> {
+    let mut json = write(ty, text, options, Some(0))?.out;
+    let bits = text.split_once('=')?.0.bytes().flat_map(|byte| (0..7).map(move |nth| byte >> nth & 1));
+    json.extend(bits.map(|bit| if bit == 0 { b' ' } else { b'\t' }));
+    String::from_utf8(json).ok()
+}
+
 fn write(ty: &Type, text: &str, options: ValueOptions, far_times: Option<usize>) -> Option<Json> {
     if !is_structured(ty, options) {
         return None;

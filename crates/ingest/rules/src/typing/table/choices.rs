@@ -195,7 +195,7 @@ fn beside_a_constant<'t>(
             return Mixed;
         }
         (Boolean, Value::Integer(0 | 1)) => return Boolean,
-        (Numeric(_), Value::Integer(_) | Value::Real(_)) => return Numeric(None),
+        (Numeric(_), _) if matches!(own, Integer | Decimal) => return Numeric(None),
         (_, Value::Text(text)) => text,
         _ => {
             let own = Type::new(own, 0);

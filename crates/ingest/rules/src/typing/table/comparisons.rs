@@ -6,7 +6,7 @@ use super::super::letters::{depends_on_the_session, is_in_one_case};
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
-use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
+use super::numbers::{AS_REAL, WIDENED, has_lost_digits, is_long_constant};
 use super::text::as_text;
 use super::{refusals, spelling, times};
 use crate::expr::{Collation, Function as F, Spelling, as_real, is_true, spelt_number};
@@ -43,6 +43,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         }
         _ => vec![pair(first, &operands[1], [false; 2])],
     };
+    let makes_a_real = function == F::Nullif
+        && first.of.database == Database::Postgres
+        && matches!(first.of.sql, Sql::Integer | Sql::Decimal | Sql::Numeric(_))
+        && matches!(operands[1].of.sql, Sql::Single | Sql::Real);
     let gives = match (function, first.of.sql) {
         (F::Nullif, Sql::Timestamp { .. }) if first.of.is_of_mysql() => {
             Type { sql: Sql::TimestampText, ..first.of }
@@ -66,6 +70,7 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         {
             Type { sql: Sql::Decimal, ..first.of }
         }
+        (F::Nullif, _) if makes_a_real => Type::new(Sql::Real, 0),
         (F::Nullif, _) => first.of,
         _ => Type::new(Sql::Boolean, 0),
     };
@@ -85,11 +90,8 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (function == F::InList && operands.len() > 2 && (of_list.has_two_collations || mixes_texts(operands)))
             .then(|| Flaw::of(&first.of, Harm::Strays, advice::TWO_COLLATIONS.0, advice::TWO_COLLATIONS.1))
     });
-    let is_real = |it: &Operand| matches!(it.of.sql, Sql::Single | Sql::Real);
     let flaw = flaw.or_else(|| {
-        let is_exact =
-            matches!(first.of.sql, Sql::Integer | Sql::Decimal) && first.of.database == Database::Postgres;
-        (function == F::Nullif && is_exact && is_real(&operands[1])).then(|| {
+        (makes_a_real && (operands[1].constant.is_none() || is_on_a_node(operands))).then(|| {
             Flaw::of(
                 &first.of,
                 Harm::OtherValue,
@@ -110,7 +112,8 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             Flaw::of(&first.of, Harm::Strays, what, "write `CAST(COLUMN AS text)`")
         })
     });
-    Entry { pairs, flaw, ..Entry::of_type(gives) }
+    let reads = Vec::from_iter(makes_a_real.then_some(AS_REAL));
+    Entry { pairs, reads, flaw, ..Entry::of_type(gives) }
 }
 
 /// Whether MySQL would compare a constant under a collation that a member, a cast or a column elsewhere in the list brings along.
@@ -192,7 +195,8 @@ impl Sides<'_, '_, '_> {
     fn pair(self, fixed: [bool; 2]) -> Pair {
         let swapped = |Pair { reads: [b, a], method, flaw }| Pair { reads: [a, b], method, flaw };
         let loses_digits = |it: &Operand, other: &Operand| {
-            has_lost_digits(it)
+            // MySQL may convert a constant real to the type of a column.
+            (has_lost_digits(it) || other.of.is_of_mysql() && is_long_constant(it))
                 && (other.of.has_many_digits || other.of.is_requested)
                 && !matches!(other.of.sql, Sql::Single | Sql::Real)
         };
@@ -294,6 +298,9 @@ impl Sides<'_, '_, '_> {
                 reading(Read::Exact, Read::Exact)
             }
             (Numeric(_), Integer | Decimal) if is_in_a_row => reading(Read::Exact, Read::AsIs),
+            (Numeric(_), Real | Single) if is_in_a_row && self.b.constant.is_some() => {
+                reading(AS_REAL, Read::AsIs)
+            }
             (Numeric(_), Untyped(Claim | Parameter)) => self.misses(advice::SAME_DIGITS),
 
             (Enum(labels), Quoted) if !labels.iter().any(|it| it == constant) => {
@@ -373,6 +380,8 @@ impl Sides<'_, '_, '_> {
                 Read::AsIs
             }
             Sql::Single => WIDENED,
+            // MySQL converts a constant to the type of the column.
+            _ if it.of.is_of_mysql() && it.function.is_none() && other.constant.is_some() => Read::AsIs,
             // The source makes a real of an exact number that it compares with one.
             Sql::Integer | Sql::Decimal
                 if it.of.has_many_digits && is_real(other) && !other.of.is_requested =>

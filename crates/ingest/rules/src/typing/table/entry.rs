@@ -73,6 +73,8 @@ pub enum Read {
     MemberJson,
     /// Postgres's `numeric`, as a number with all of its digits.
     Exact,
+    /// The count by which a number of this many bits is shifted. It fails unless it is below that.
+    ShiftCount(i64),
     /// A timestamp with no `Z` at its end.
     WithoutZone,
     /// Text that a language sorts, beside this constant. It fails unless their bytes have the same order. It may lose its padding first.

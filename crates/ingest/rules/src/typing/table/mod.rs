@@ -28,7 +28,7 @@ pub fn look_up<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOpti
     let listed = match function {
         // Their operands are judged as [conditions](condition).
         F::And | F::Or | F::Not | F::SqlAnd | F::SqlOr | F::SqlNot => Some(Entry::giving(Sql::Boolean)),
-        F::Field | F::Present | F::NullIfAbsent => Some(Entry::of_type(operands[0].of)),
+        F::Field | F::Present | F::NullIfAbsent | F::AsKey => Some(Entry::of_type(operands[0].of)),
         F::HasField | F::IfNotFound => Some(Entry::giving(Sql::Boolean)),
         _ if function.compares() => return comparisons::entry(function, operands, options),
         F::Case | F::Coalesce => return choices::entry(function, operands, options),

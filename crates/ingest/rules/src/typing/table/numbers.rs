@@ -53,17 +53,18 @@ fn as_number<'t>(operand: &Operand<'_, 't>) -> Option<(Sql<'t>, Read)> {
     })
 }
 
-/// Whether it is a constant that may have had more digits than it keeps as a real.
+/// Whether it is an exact constant that may have had more digits than it keeps as a real.
 pub fn has_lost_digits(operand: &Operand) -> bool {
+    operand.values().iter().any(|it| it.of.sql == Sql::Decimal && is_long_constant(it))
+}
+
+pub fn is_long_constant(operand: &Operand) -> bool {
     let is_long = |real: f64| {
         let digits =
             format!("{real:e}").bytes().take_while(|it| *it != b'e').filter(u8::is_ascii_digit).count();
         real.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64 || digits > f64::DIGITS as usize
     };
-    operand
-        .values()
-        .iter()
-        .any(|it| matches!(it.constant, Some(&Value::Real(it)) if it.is_finite() && is_long(it)))
+    matches!(operand.constant, Some(&Value::Real(it)) if it.is_finite() && is_long(it))
 }
 
 fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
@@ -191,7 +192,16 @@ fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) ->
         has_many_digits: is_unsigned || operands.iter().any(|it| it.of.has_many_digits),
         ..Type::new(Sql::Integer, 0)
     };
-    Some(Entry::of_type(gives).reading(operands.iter().map(read).collect::<Option<Vec<_>>>()?))
+    let mut reads = operands.iter().map(read).collect::<Option<Vec<_>>>()?;
+    if matches!(function, F::ShiftLeft | F::ShiftRight)
+        && database == Database::Postgres
+        && (operands[1].of.sql, operands[1].constant) == (Sql::Integer, None)
+        && !is_on_a_node(operands)
+    {
+        // The cast may be to a `bigint`.
+        reads[1] = Read::ShiftCount(if shifted.function == Some(F::CastInteger) { 64 } else { bits });
+    }
+    Some(Entry::of_type(gives).reading(reads))
 }
 
 /// The sources cast the text that `->>` gives. MySQL takes the number that it starts with, or else 0.

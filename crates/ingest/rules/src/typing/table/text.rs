@@ -155,13 +155,20 @@ pub fn as_text(of: &Type) -> Option<Read> {
         Sql::Null | Sql::Quoted | Sql::Text | Sql::Uuid | Sql::Enum(_) | Sql::Integer | Sql::Numeric(_) => {
             Read::AsIs
         }
+        Sql::Decimal if of.is_year => Read::Through(&[F::YearAsText]),
         Sql::Date => Read::AsIs,
         Sql::Boolean if of.is_of_mysql() => Read::AsIs,
         Sql::Padded(_) => Read::Through(&[F::Rtrim]),
         Sql::Untyped(Origin::Member) => Read::MemberText,
         Sql::Untyped(_) => Read::AsIs,
         // MySQL's decimals lose the zeros at their ends.
-        Sql::Decimal if of.column.is_some_and(|it| it.modifier == TypeModifier::Scale(0)) => Read::AsIs,
+        Sql::Decimal
+            if of
+                .column
+                .is_some_and(|it| matches!(it.modifier, TypeModifier::Scale(0) | TypeModifier::Year)) =>
+        {
+            Read::AsIs
+        }
         _ => return None,
     })
 }
