@@ -758,6 +758,12 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Ties at a limit went by the table's order of a key's columns](bugs/queries/bug-ties-went-by-the-tables-order-of-a-key.md) | Fixed | 0.5.1 |
 | [Totals for either of two claims shared an id](bugs/queries/bug-totals-of-two-claims-shared-an-id.md) | Fixed | 0.5.1 |
 | [Three gaps in the grants that follow MySQL's collation](bugs/queries/bug-gaps-in-grants-by-collation.md) | Open | |
+| [A MongoDB boolean did not deny a MySQL `bool`](bugs/queries/bug-a-boolean-of-mongodb-did-not-deny-mysqls.md) | Fixed | 0.5.1 |
+| [A computed key that starts with `$` was read as a path](bugs/queries/bug-a-computed-key-was-read-as-a-path.md) | Fixed | 0.5.1 |
+| [A constant that was cast to a real was computed with exactly](bugs/queries/bug-a-constant-lost-its-type-of-real.md) | Fixed | 0.5.1 |
+| [A number and its string split a group on MongoDB](bugs/queries/bug-a-number-and-its-string-split-a-group.md) | Open | |
+| [A deploy followed a parent's collation without asking](bugs/queries/bug-a-parents-collation-changed-with-no-question.md) | Fixed | 0.5.1 |
+| [Eight rare values differed from the source](bugs/queries/bug-rare-values-differed-from-the-source.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
