@@ -43,5 +43,6 @@ pub use fieldline::{
 };
 pub use histogram::Latencies;
 pub use simulator::{
-    Arrival, Class, Device, Download, Fleet, Habits, Leg, Legs, Served, Service, Tally, Wrong,
+    Account, Arrival, Class, Device, Download, Fleet, Group, Habits, Leg, Legs, Miss, Served, Service, Spent,
+    Tally, Wrong,
 };

@@ -13,7 +13,6 @@ use crate::process::{Process, Scratch};
 use crate::{Port, wait_for};
 
 const MANUAL: &str = include_str!("../../../docs/operations.md");
-const HAPROXY_CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
 /// By the path at which the config loads it.
 const HAPROXY_SCRIPT: (&str, &str) = ("deploy/haproxy.lua", include_str!("../../../deploy/haproxy.lua"));
 
@@ -41,7 +40,7 @@ pub struct Haproxy(Running);
 #[derive(Debug)]
 struct Running {
     _process: Process,
-    _dir: Scratch,
+    dir: Scratch,
     port: Port,
 }
 
@@ -76,15 +75,16 @@ impl Nginx {
 }
 
 impl Haproxy {
+    pub const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
+
     /// Balances over the nodes, with deploy/haproxy.cfg.
     pub async fn balance(nodes: &[Upstream]) -> Result<Self> {
-        Self::run(&for_nodes(HAPROXY_CONFIG, nodes), 1000).await
+        Self::run(&for_nodes(Self::CONFIG, nodes), 1000).await
     }
 
-    /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like
-    /// deploy/haproxy.cfg, which is the default.
-    pub async fn pass_tls(config: Option<&str>, nodes: &[Upstream], connections: usize) -> Result<Self> {
-        let config = for_nodes(config.unwrap_or(HAPROXY_CONFIG), nodes);
+    /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like [`Self::CONFIG`].
+    pub async fn pass_tls(config: &str, nodes: &[Upstream], connections: usize) -> Result<Self> {
+        let config = for_nodes(config, nodes);
         ensure!(config.contains("mode http"), "HAProxy's config must have `mode http` among its defaults");
         Self::run(
             &config.replace("mode http", "mode tcp\n    default-server check-ssl verify none"),
@@ -104,6 +104,10 @@ impl Haproxy {
     pub fn address(&self) -> SocketAddr {
         self.0.port.address()
     }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.0.dir.path().join("log")).unwrap_or_default()
+    }
 }
 
 impl Running {
@@ -121,7 +125,7 @@ impl Running {
         let process = Process::spawn(&mut command, &log, Signal::SIGKILL)?;
         let listening = wait_for(program, async || TcpStream::connect(port.address()).await.ok()).await;
         listening.with_context(|| fs::read_to_string(&log).unwrap_or_default())?;
-        Ok(Self { _process: process, _dir: dir, port })
+        Ok(Self { _process: process, dir, port })
     }
 }
 

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::task::{Poll, ready};
+use std::time::SystemTime;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 
@@ -79,11 +80,12 @@ pub struct Reply {
     taken: usize,
     scanned: usize,
     pub wire_bytes: u64,
+    pub dialed_at: SystemTime,
 }
 
 impl Reply {
     async fn to(endpoint: &Endpoint, request: Vec<u8>) -> Result<Self, TransportError> {
-        let mut socket = endpoint.dial().await?;
+        let (mut socket, dialed_at) = (endpoint.dial().await?, SystemTime::now());
         socket.write_all(&request).await?;
         socket.flush().await?;
         let mut received = request;
@@ -106,6 +108,7 @@ impl Reply {
             taken: 0,
             scanned: 0,
             wire_bytes: head.len as u64,
+            dialed_at,
         };
         reply.decode(&received[head.len..])?;
         if head.status != 200 {

@@ -104,6 +104,14 @@ impl Connection {
         }
     }
 
+    /// When the handshakes of TCP and TLS had ended.
+    pub fn dialed_at(&self) -> std::time::SystemTime {
+        match &self.0 {
+            Link::Http(reply) => reply.dialed_at,
+            Link::WebSocket(stream) => stream.socket.dialed_at,
+        }
+    }
+
     /// The bytes received so far, as they were on the network: framed and compressed.
     pub fn wire_bytes(&self) -> u64 {
         match &self.0 {

@@ -29,6 +29,7 @@ pub struct WebSocket {
     /// If the server accepted the offer.
     inflater: Option<Decompressor>,
     pub wire_bytes: u64,
+    pub dialed_at: std::time::SystemTime,
 }
 
 impl WebSocket {
@@ -44,7 +45,8 @@ impl WebSocket {
              Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: YnVja2V0c3luYy1jbGllbg==\r\n{offer}\r\n"
         );
         let (socket, input, message) = (endpoint.dial().await?, Vec::new(), Default::default());
-        let mut this = Self { socket, input, taken: 0, message, inflater: None, wire_bytes: 0 };
+        let dialed_at = std::time::SystemTime::now();
+        let mut this = Self { socket, input, taken: 0, message, inflater: None, wire_bytes: 0, dialed_at };
         this.write(request.as_bytes()).await?;
         loop {
             this.read().await?;

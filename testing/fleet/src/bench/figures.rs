@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Report, Section};
-use crate::{Class, Latencies, Leg, Tally};
+use crate::{Account, Class, Group, Latencies, Leg, Miss, Spent, Tally};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figure {
@@ -105,8 +105,27 @@ impl Figures {
     fn legs(&mut self, tally: &Tally) {
         for (tablets, quantiles) in [("typical", 0.45..0.55), ("slowest", 0.99..1.0)] {
             for (leg, name) in Leg::NAMED {
-                self.add(&format!("{tablets}.{name}_ms"), tally.legs.mean_ms(leg, quantiles.clone()));
+                self.add(
+                    &format!("{tablets}.{name}_ms"),
+                    tally.legs.mean_ms(leg as usize, quantiles.clone()),
+                );
             }
+        }
+    }
+
+    fn account(&mut self, account: &Account) {
+        self.count("tablets", account.waits.count());
+        self.millis("", &account.waits, &[P50, P99, MAX]);
+        for (tablets, quantiles) in [("mean", 0.0..1.0), ("slowest", 0.99..1.0)] {
+            for (on, name) in Spent::NAMED {
+                self.add(
+                    &format!("{tablets}.{name}_ms"),
+                    account.spent.mean_ms(on as usize, quantiles.clone()),
+                );
+            }
+        }
+        for (miss, name) in Miss::NAMED {
+            self.count(&format!("attempts.{name}"), account.misses[miss as usize]);
         }
     }
 
@@ -169,6 +188,12 @@ impl Report {
             figures.cpu(point);
         }
         let total = self.total();
+        for (group, name) in Group::NAMED {
+            figures.group = name.into();
+            if total.accounts[group as usize].waits.count() > 0 {
+                figures.account(&total.accounts[group as usize]);
+            }
+        }
         figures.group = "checked".into();
         if total.connections > 0 || !total.wrong.is_empty() {
             figures.count("checkpoints", total.counters.checkpoints);
@@ -220,9 +245,14 @@ impl Report {
             }
             Phase::Wave => {
                 figures.group = "wave".into();
-                figures.wave(section);
-                let mut with_hold = tally.clone();
+                let (mut whole, mut with_hold) = (section.clone(), tally.clone());
                 self.sections.get(&Phase::Steady).inspect(|hold| with_hold.merge(&hold.tally));
+                // The outages of a fault may outlast the wave.
+                if with_hold.noticed.count() > 0 {
+                    whole.tally.outages = with_hold.outages.clone();
+                    whole.tally.noticed = with_hold.noticed.clone();
+                }
+                figures.wave(&whole);
                 figures.add("back_to_normal_s", with_hold.time_to_normal().map(|time| time.as_secs_f64()));
                 figures.cpu(section);
             }

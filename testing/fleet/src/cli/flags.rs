@@ -250,6 +250,23 @@ pub struct HabitFlags {
 }
 
 impl HabitFlags {
+    /// The same flags, for another process.
+    #[cfg(target_os = "linux")]
+    pub fn words(&self) -> Vec<String> {
+        let Self { retry, silence, online, offline, cut_chance, slow_share, slow_rate, stall_share, stall } =
+            *self;
+        let times = [("retry", retry), ("silence", silence), ("offline", offline), ("stall", stall)];
+        let times = times.into_iter().chain(online.map(|time| ("online", time)));
+        let numbers = [
+            ("cut-chance", cut_chance),
+            ("slow-share", slow_share),
+            ("slow-rate", slow_rate),
+            ("stall-share", stall_share),
+        ];
+        let flags = times.map(|(name, time)| (name, time.as_secs_f64())).chain(numbers);
+        flags.map(|(name, value)| format!("--{name}={value}")).collect()
+    }
+
     pub fn habits(&self) -> Habits {
         let Self { retry, silence, online, offline, cut_chance, slow_share, slow_rate, stall_share, stall } =
             *self;
@@ -268,7 +285,7 @@ impl HabitFlags {
     }
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Output")]
 pub struct Output {
     /// Print the figures as one JSON object

@@ -129,6 +129,14 @@ impl Command {
     }
 }
 
+/// Reads a command's flags from other words than the command line's.
+#[cfg(target_os = "linux")]
+fn parse_flags<T: clap::Args>(words: impl IntoIterator<Item: AsRef<str>>) -> Result<T> {
+    let command = T::augment_args(clap::Command::new("bucketsync-fleet").no_binary_name(true));
+    let words = words.into_iter().map(|word| word.as_ref().to_owned());
+    Ok(T::from_arg_matches(&command.try_get_matches_from(words)?)?)
+}
+
 async fn load(url: &str, layout: Layout) -> Result<Database> {
     let (rows, lookups, buckets) = (layout.slots(), layout.lookup_rows(), layout.buckets());
     let what = format!("loading {rows} rows in {buckets} buckets, and {lookups} lookup rows");

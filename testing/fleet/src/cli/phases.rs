@@ -158,6 +158,11 @@ pub struct Wave {
 
 impl Wave {
     pub async fn run(self) -> Result<()> {
+        self.output.finish(self.play().await?, Ok(()))
+    }
+
+    /// The report says why, if the wave failed once it had begun.
+    pub async fn play(&self) -> Result<Report> {
         let mut bench =
             self.servers.bench(Habits { fault_at: self.fault_at, ..self.habits.habits() }).await?;
         let (layout, shard) = (bench.database.layout().clone(), self.tablets.shard);
@@ -191,6 +196,7 @@ impl Wave {
             self.state.iter().filter(|_| self.save).try_for_each(|path| shard.save(path, &layout, &devices))
         };
         let outcome = work.await;
-        self.output.finish(bench.report, outcome)
+        bench.report.errors.extend(outcome.err().map(|error| format!("{error:#}")));
+        Ok(bench.report)
     }
 }

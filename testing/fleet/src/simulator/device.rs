@@ -57,6 +57,8 @@ pub struct Fence {
 
 /// What a line amounted to.
 pub enum Step {
+    /// It lists the buckets to download.
+    Checkpoint,
     Data,
     /// A checkpoint passed. It changed rows that this many bytes of ops would have carried.
     Verified {
@@ -191,6 +193,7 @@ impl Device {
                     needed_bytes: completion.changes.iter().map(|row| u64::from(row.op_bytes)).sum(),
                 }
             }
+            Event::Checkpoint => Step::Checkpoint,
             Event::TokenExpiresIn(1..30) => Step::Renew,
             _ => Step::Other,
         });

@@ -27,10 +27,10 @@ impl Leg {
     ];
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Sums {
     tablets: u64,
-    micros: [u64; Leg::NAMED.len()],
+    micros: Vec<u64>,
 }
 
 /// The legs of tablets whose whole waits were within a tenth of each other, so that shards add up.
@@ -45,27 +45,33 @@ impl Legs {
             let end = end.max(start);
             end - std::mem::replace(&mut start, end)
         });
-        self.add(((start - due + 1) as f64).log(1.1) as u32, Sums { tablets: 1, micros });
+        self.record_parts(&micros);
+    }
+
+    /// Takes the length of each leg.
+    pub(super) fn record_parts(&mut self, micros: &[u64]) {
+        self.add(((micros.iter().sum::<u64>() + 1) as f64).log(1.1) as u32, 1, micros);
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(&bin, &sums)| self.add(bin, sums));
+        other.0.iter().for_each(|(&bin, sums)| self.add(bin, sums.tablets, &sums.micros));
     }
 
-    fn add(&mut self, bin: u32, more: Sums) {
+    fn add(&mut self, bin: u32, tablets: u64, micros: &[u64]) {
         let sums = self.0.entry(bin).or_default();
-        sums.tablets += more.tablets;
-        sums.micros.iter_mut().zip(more.micros).for_each(|(sum, more)| *sum += more);
+        sums.tablets += tablets;
+        sums.micros.resize(micros.len(), 0);
+        sums.micros.iter_mut().zip(micros).for_each(|(sum, more)| *sum += more);
     }
 
     /// The mean of a leg, over the tablets whose whole wait lies between these quantiles.
-    pub fn mean_ms(&self, leg: Leg, quantiles: Range<f64>) -> f64 {
+    pub fn mean_ms(&self, leg: usize, quantiles: Range<f64>) -> f64 {
         let all = self.0.values().map(|sums| sums.tablets as f64).sum::<f64>();
         let (from, to, mut below, mut micros) = (quantiles.start * all, quantiles.end * all, 0.0, 0.0);
         for sums in self.0.values() {
             let tablets = sums.tablets as f64;
             let taken = (to.min(below + tablets) - from.max(below)).max(0.0);
-            micros += sums.micros[leg as usize] as f64 * taken / tablets;
+            micros += sums.micros[leg] as f64 * taken / tablets;
             below += tablets;
         }
         micros / (to - from) / 1e3
@@ -82,8 +88,9 @@ mod tests {
         (0..99).for_each(|due| legs.record(due, [due, due + 2_000, due + 3_000, due + 10_000]));
         other.record(0, [5_000_000, 5_002_000, 5_003_000, 5_004_000]);
         legs.merge(&other);
-        let means =
-            |quantiles: Range<f64>| Leg::NAMED.map(|(leg, _)| legs.mean_ms(leg, quantiles.clone()).round());
+        let means = |quantiles: Range<f64>| {
+            Leg::NAMED.map(|(leg, _)| legs.mean_ms(leg as usize, quantiles.clone()).round())
+        };
         assert_eq!([means(0.45..0.55), means(0.99..1.0)], [[0.0, 2.0, 1.0, 7.0], [5000.0, 2.0, 1.0, 1.0]]);
     }
 }

@@ -1,5 +1,6 @@
 //! A fleet of tablets, each a task with a real connection, that notes every wrong answer it is given.
 
+mod account;
 mod balancer;
 mod device;
 mod habits;
@@ -20,6 +21,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
+pub use self::account::{Account, Group, Miss, Spent};
 use self::balancer::Balancer;
 #[cfg(target_os = "linux")]
 pub(crate) use self::device::lot;
@@ -89,8 +91,6 @@ struct Shared {
     tallies: [Mutex<Tally>; TALLIES],
     connected: AtomicUsize,
     arrived: AtomicUsize,
-    /// Tablets that have verified a checkpoint which was sent after the fault.
-    outlived_fault: AtomicUsize,
     last_failure: Mutex<String>,
 }
 
@@ -128,7 +128,6 @@ impl Fleet {
             tallies: Default::default(),
             connected: AtomicUsize::new(0),
             arrived: AtomicUsize::new(0),
-            outlived_fault: AtomicUsize::new(0),
             last_failure: Mutex::new("none".into()),
         });
         let devices: Vec<_> = devices.into_iter().map(|device| Arc::new(Mutex::new(device))).collect();
@@ -179,12 +178,6 @@ impl Fleet {
 
     pub async fn wait_connected(&self, patience: Duration) -> Result<()> {
         self.wait("had no stream", patience, || self.size() - self.connected()).await
-    }
-
-    /// Waits until every tablet has verified a checkpoint after [`Habits::fault_at`]. An open stream may be a silent one.
-    pub async fn wait_past_fault(&self, patience: Duration) -> Result<()> {
-        let left = || self.size() - self.shared.outlived_fault.load(Ordering::Relaxed);
-        self.wait("verified nothing after the fault", patience, left).await
     }
 
     /// Waits until the tally holds the wait for a live change.

@@ -9,15 +9,14 @@ use bucketsync_client::{Connection, Mode, TransportError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::account::Journey;
 use super::device::{Step, lot};
-use super::{Arrival, Device, Download, Leg, Shared};
+use super::{Arrival, Device, Download, Group, Leg, Miss, Shared, Spent};
 use crate::clock;
 use crate::fieldline::technician_id;
 
 /// What an app's backend is taken to need for a new token.
 const TOKEN_FETCH: Duration = Duration::from_millis(100);
-/// What a server had sent before a fault has arrived by this time after it.
-const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// Why a connection ended.
 enum End {
@@ -34,6 +33,18 @@ enum Failure {
     Closed,
     /// Already in the tally.
     WrongAnswer(String),
+}
+
+impl Failure {
+    fn as_miss(&self, had_response: bool) -> Miss {
+        match self {
+            Self::Transport(TransportError::Refused(why)) if why.starts_with("429") => Miss::Refused429,
+            Self::Transport(TransportError::Refused(_)) => Miss::RefusedOtherwise,
+            Self::Silence => Miss::TimedOut,
+            _ if had_response => Miss::Cut,
+            _ => Miss::ConnectFailed,
+        }
+    }
 }
 
 /// The way to a tablet's first verified checkpoint.
@@ -57,7 +68,11 @@ struct Session {
     out_since_us: Option<u64>,
     /// When it last recovered from an outage.
     back_at_us: Option<u64>,
-    has_outlived_fault: bool,
+    /// Present while it waits for a checkpoint, if there is a fault.
+    journey: Option<Journey>,
+    /// When the present attempt's handshake ended, and when its buckets were listed. The first is set once it has a response.
+    dialed_us: Option<u64>,
+    listed_us: Option<u64>,
 }
 
 pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: usize) {
@@ -72,6 +87,7 @@ pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: 
     };
     clock::sleep_until(due_us).await;
     let approach = Some(Approach::default());
+    let journey = shared.habits.fault_at.map(|_| Journey::new(Group::Others, due_us));
     let (shared, out_since_us, back_at_us) = (shared.clone(), None, None);
     Session {
         shared,
@@ -82,7 +98,9 @@ pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: 
         approach,
         out_since_us,
         back_at_us,
-        has_outlived_fault: false,
+        journey,
+        dialed_us: None,
+        listed_us: None,
     }
     .live()
     .await;
@@ -99,7 +117,9 @@ impl Session {
                 End::DroppedOut => self.dawdle(around(habits.offline)).await,
                 End::Renewing => {
                     self.shared.tally(self.index).renewals += 1;
+                    self.miss(Miss::Referred);
                     sleep(TOKEN_FETCH).await;
+                    self.spend(Spent::Referrals);
                     // A load balancer does not know which server the tablet has just left.
                     last_server = None;
                 }
@@ -108,9 +128,11 @@ impl Session {
                         && self.shared.service.probe.is_some()
                         && self.shared.balancer.redispatch(server) => {}
                 End::Failed(failure) => {
+                    self.miss(failure.as_miss(self.dialed_us.is_some()));
                     self.record(server, failure);
                     self.out_since_us = self.out_since_us.or_else(|| self.notice_outage());
                     sleep(habits.retry).await;
+                    self.spend(Spent::RetryWaits);
                 }
             }
         }
@@ -121,6 +143,7 @@ impl Session {
         let (service, habits) = (&shared.service, shared.habits);
         let transport = service.transports[self.index % service.transports.len()];
         self.end_leg(Leg::EarlierAttempts);
+        (self.dialed_us, self.listed_us) = (None, None);
         let opening = Box::pin(async {
             let jwt = service.signer.sign(&self.device.lock().claims());
             let request = self.device.lock().connect();
@@ -133,6 +156,7 @@ impl Session {
             Err(_) => return End::Failed(Failure::Silence),
         };
         self.end_leg(Leg::Opening);
+        self.dialed_us = Some(clock::micros(connection.dialed_at()));
         shared.tally(self.index).connections += 1;
         let _connected = Counted::new(&shared.connected);
 
@@ -169,6 +193,7 @@ impl Session {
             match step {
                 Err(fault) => return End::Failed(Failure::WrongAnswer(fault.to_string())),
                 Ok(Step::Verified { needed_bytes }) if self.arrive(server, needed_bytes) => return End::Done,
+                Ok(Step::Checkpoint) => _ = self.listed_us.get_or_insert_with(clock::now),
                 Ok(Step::Renew) => return End::Renewing,
                 Ok(Step::Data) if unruly && rand::random_bool(habits.cut_chance) => return End::DroppedOut,
                 Ok(Step::Data) if stalls && rand::random_bool(0.2) => {
@@ -189,8 +214,27 @@ impl Session {
         }
     }
 
+    fn spend(&mut self, on: Spent) {
+        self.journey.iter_mut().for_each(|journey| journey.spend(on, clock::now()));
+    }
+
+    fn miss(&mut self, miss: Miss) {
+        self.journey.iter_mut().for_each(|journey| journey.miss(miss, clock::now()));
+    }
+
+    fn end_journey(&mut self) {
+        let Some(mut journey) = self.journey.take() else { return };
+        let now = clock::now();
+        if self.shared.habits.fault_at.is_some_and(|fault| clock::micros(fault) <= now) {
+            journey.spend(Spent::Handshake, self.dialed_us.unwrap_or(now));
+            journey.spend(Spent::Queue, self.listed_us.unwrap_or(now));
+            journey.spend(Spent::Download, now);
+            journey.end(&mut self.shared.tally(self.index).accounts);
+        }
+    }
+
     /// Returns when the outage began, if this failure starts one. A silent server fails its tablets long before they notice.
-    fn notice_outage(&self) -> Option<u64> {
+    fn notice_outage(&mut self) -> Option<u64> {
         let (now, fault) = (clock::now(), self.shared.habits.fault_at.map(clock::micros));
         // A tablet that has come back from the fault once owes a later failure to something else.
         let Some(fault) = fault.filter(|&fault| fault <= now && self.back_at_us < Some(fault)) else {
@@ -198,6 +242,9 @@ impl Session {
         };
         let began = fault.max(self.due_us);
         self.shared.tally(self.index).noticed.record(now.saturating_sub(began));
+        if self.journey.is_none() {
+            self.journey.insert(Journey::new(Group::Lost, began)).spend(Spent::Noticing, now);
+        }
         Some(began)
     }
 
@@ -206,16 +253,12 @@ impl Session {
             self.shared.tally(self.index).outages.record(clock::since(began).as_micros() as u64);
             self.back_at_us = Some(clock::now());
         }
-        let is_past = |fault| clock::now() > clock::micros(fault + IN_FLIGHT);
-        if !self.has_outlived_fault && self.shared.habits.fault_at.is_some_and(is_past) {
-            self.has_outlived_fault = true;
-            self.shared.outlived_fault.fetch_add(1, Ordering::Relaxed);
-        }
     }
 
     /// Notes a verified checkpoint, and returns whether it ends a visit.
     fn arrive(&mut self, server: usize, needed: u64) -> bool {
         self.end_outage();
+        self.end_journey();
         self.end_leg(Leg::Download);
         let Some(approach) = &mut self.approach else { return false };
         let device = self.device.lock();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketsync_client::Counters;
 use serde::{Deserialize, Serialize};
 
-use crate::{Latencies, Legs};
+use crate::{Account, Group, Latencies, Legs};
 
 const EXAMPLES: usize = 10;
 /// Waits are normal while 99 commits in 100 reach their tablets within this time.
@@ -107,6 +107,8 @@ pub struct Tally {
     pub outages: Latencies,
     /// From the start of each outage that a fault caused until the tablet noticed it.
     pub noticed: Latencies,
+    /// For each [`Group`]. They are kept only if there is a fault.
+    pub accounts: [Account; Group::NAMED.len()],
     pub downloads: [Download; 3],
     /// PUTs and REMOVEs that reached tablets as they happened.
     pub live_ops: u64,
@@ -145,6 +147,7 @@ impl Tally {
         }
         self.outages.merge(&other.outages);
         self.noticed.merge(&other.noticed);
+        self.accounts.iter_mut().zip(&other.accounts).for_each(|(ours, theirs)| ours.merge(theirs));
         self.arrivals_spared.merge(&other.arrivals_spared);
         self.downloads.iter_mut().zip(other.downloads).for_each(|(ours, theirs)| *ours += theirs);
         self.live_ops += other.live_ops;

@@ -14,7 +14,7 @@ pub const TABLETS: u64 = 15_000;
 pub const CHANGES_PER_SECOND: f64 = 25_000.0;
 const NODES: u64 = 20;
 /// One tablet in this many of a served crew comes to the node.
-const STRIDE: u64 = 5;
+pub const STRIDE: u64 = 5;
 const DENSITY: u64 = NODES / STRIDE;
 /// A real night changes a row eight times on average, and so nine rows in ten. This changes nearly eight in ten.
 const NIGHT_CHANGES_PER_ROW: f64 = 1.5;
@@ -23,6 +23,8 @@ pub struct Company {
     pub layout: Layout,
     /// The served crews alone, which are the first.
     served: Layout,
+    /// One tablet in this many of theirs is played.
+    stride: u64,
 }
 
 impl Company {
@@ -30,11 +32,20 @@ impl Company {
         let whole = fieldline();
         let crews_per_region = whole.crews_per_region / DENSITY;
         let served = Layout { seed, tablets: tablets * STRIDE, crews_per_region, ..whole };
-        Self { layout: Layout { tablets: served.crews() * 4 / 3 * CREW_SIZE, ..served.clone() }, served }
+        Self {
+            layout: Layout { tablets: served.crews() * 4 / 3 * CREW_SIZE, ..served.clone() },
+            served,
+            stride: STRIDE,
+        }
+    }
+
+    /// Plays every tablet of the served crews. Each of several nodes then has as many live updates a tablet as in Fieldline.
+    pub fn whole(tablets: u64, seed: u64) -> Self {
+        Self { stride: 1, ..Self::new(tablets.div_ceil(STRIDE), seed) }
     }
 
     pub fn devices(&self, sample: f64) -> Vec<Device> {
-        Shard::first_of(STRIDE).devices(&self.served, sample)
+        Shard::first_of(self.stride).devices(&self.served, sample)
     }
 
     /// Every region of Fieldline has tablets on the node, so the served regions get all of Fieldline's notices.

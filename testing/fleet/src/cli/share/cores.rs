@@ -60,11 +60,11 @@ pub fn on<T>(cores: &CpuSet, work: impl FnOnce() -> Result<T>) -> Result<T> {
     outcome
 }
 
-fn list(cores: &CpuSet) -> Vec<usize> {
+pub fn list(cores: &CpuSet) -> Vec<usize> {
     (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).collect()
 }
 
-fn set_of(cores: &[usize]) -> Result<CpuSet> {
+pub fn set_of(cores: &[usize]) -> Result<CpuSet> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;
     Ok(set)

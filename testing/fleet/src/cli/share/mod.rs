@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use clap::{Args, FromArgMatches, ValueEnum};
+use clap::{Args, ValueEnum};
 use futures::FutureExt;
 use tokio::fs::File;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -153,8 +153,7 @@ impl Share {
 
     /// For the commands that play on the same stage.
     fn with_flags(flags: &str) -> Result<Self> {
-        let command = Self::augment_args(clap::Command::new("share").no_binary_name(true));
-        Ok(Self::from_arg_matches(&command.try_get_matches_from(flags.split(' '))?)?)
+        super::parse_flags(flags.split(' '))
     }
 
     fn wants(&self, part: Part) -> bool {

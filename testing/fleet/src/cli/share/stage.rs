@@ -80,15 +80,23 @@ impl Stage {
         cores::on(&self.cores.nodes[self.replica().index()], work)
     }
 
+    pub fn cores_of(&self, node: &Node) -> Vec<usize> {
+        cores::list(&self.cores.nodes[node.index()])
+    }
+
     pub fn endpoint(&self, node: &Node) -> Endpoint {
         self.endpoints[node.index()].clone()
     }
 
+    /// Fails unless the node answers with a 200.
+    pub async fn get(&self, node: &Node, path: &str) -> Result<Vec<u8>> {
+        let admin = self.launched.endpoint_at(node.admin_address())?;
+        Ok(get(&admin, path, self.launched.cluster.admin_token()).await?)
+    }
+
     /// Null if it does not answer.
     pub async fn status(&self, node: &Node) -> Value {
-        let Ok(admin) = self.launched.endpoint_at(node.admin_address()) else { return Value::Null };
-        let status = get(&admin, "/admin/status", self.launched.cluster.admin_token()).await;
-        serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default()
+        serde_json::from_slice(&self.get(node, "/admin/status").await.unwrap_or_default()).unwrap_or_default()
     }
 
     pub async fn leader(&self) -> Result<&Node> {

@@ -61,6 +61,14 @@ impl Fault {
         Ok(())
     }
 
+    /// Undoes what [`Fault::strike`] did to the network.
+    pub fn heal(self) {
+        if self.needs_firewall() {
+            // There is no table if the round failed before its fault.
+            let _ = run(Command::new("nft").arg("delete table inet bucketsync"));
+        }
+    }
+
     fn rules(self, node: &Node) -> String {
         let balancer = format!("{{ {}, {} }}", node.address().port(), node.admin_address().port());
         let peers = node.peer_address().port();
