@@ -14,7 +14,7 @@ pub const TABLETS: u64 = 15_000;
 pub const CHANGES_PER_SECOND: f64 = 25_000.0;
 const NODES: u64 = 20;
 /// One tablet in this many of a served crew comes to the node.
-pub const STRIDE: u64 = 5;
+const STRIDE: u64 = 5;
 const DENSITY: u64 = NODES / STRIDE;
 /// A real night changes a row eight times on average, and so nine rows in ten. This changes nearly eight in ten.
 const NIGHT_CHANGES_PER_ROW: f64 = 1.5;
@@ -25,6 +25,8 @@ pub struct Company {
     served: Layout,
     /// One tablet in this many of theirs is played.
     stride: u64,
+    /// The share of the writes that go to them.
+    served_writes: f64,
 }
 
 impl Company {
@@ -33,6 +35,7 @@ impl Company {
         let crews_per_region = whole.crews_per_region / DENSITY;
         let served = Layout { seed, tablets: tablets * STRIDE, crews_per_region, ..whole };
         Self {
+            served_writes: 1.0 / DENSITY as f64,
             layout: Layout { tablets: served.crews() * 4 / 3 * CREW_SIZE, ..served.clone() },
             served,
             stride: STRIDE,
@@ -40,8 +43,14 @@ impl Company {
     }
 
     /// Plays every tablet of the served crews. Each of several nodes then has as many live updates a tablet as in Fieldline.
+    /// The writes that nobody reads are left out, since Postgres would take two cores for them.
     pub fn whole(tablets: u64, seed: u64) -> Self {
-        Self { stride: 1, ..Self::new(tablets.div_ceil(STRIDE), seed) }
+        Self { stride: 1, served_writes: 1.0, ..Self::new(tablets.div_ceil(STRIDE), seed) }
+    }
+
+    pub fn changes_per_second(&self) -> f64 {
+        let size = self.served.tablets as f64 / (TABLETS * STRIDE) as f64;
+        CHANGES_PER_SECOND * size / DENSITY as f64 / self.served_writes
     }
 
     pub fn devices(&self, sample: f64) -> Vec<Device> {
@@ -51,7 +60,7 @@ impl Company {
     /// Every region of Fieldline has tablets on the node, so the served regions get all of Fieldline's notices.
     pub fn day(&self) -> Mix {
         let mix = self.layout.mix;
-        Mix { notices: mix.notices * DENSITY as f64, focus: self.focus(1.0 / DENSITY as f64), ..mix }
+        Mix { notices: mix.notices * DENSITY as f64, focus: self.focus(self.served_writes), ..mix }
     }
 
     /// A tablet downloads only the last version of a row, so this night has few others: its changes are spread evenly over the

@@ -7,7 +7,6 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 
 const THIS_THREAD: Pid = Pid::from_raw(0);
-const VOTER_CORES: usize = 2;
 
 /// While this lives, the process and what it spawns keep off the nodes' cores.
 pub struct Cores {
@@ -17,7 +16,7 @@ pub struct Cores {
 }
 
 impl Cores {
-    pub fn divide(voters: usize, replicas: usize, for_each: usize) -> Result<Self> {
+    pub fn divide(voters: usize, for_voter: usize, replicas: usize, for_each: usize) -> Result<Self> {
         let all = sched_getaffinity(THIS_THREAD)?;
         let mut free = list(&all);
         ensure!(
@@ -26,9 +25,9 @@ impl Cores {
             free.len()
         );
         let for_replicas = free.split_off(free.len() - replicas * for_each);
-        let mut nodes = if free.len() >= (voters + 1) * VOTER_CORES {
-            let taken = free.split_off(free.len() - voters * VOTER_CORES);
-            taken.chunks(VOTER_CORES).map(set_of).collect::<Result<_>>()?
+        let mut nodes = if free.len() >= (voters + 1) * for_voter {
+            let taken = free.split_off(free.len() - voters * for_voter);
+            taken.chunks(for_voter).map(set_of).collect::<Result<_>>()?
         } else {
             eprintln!("There are too few cores, so the voters share theirs with the load.");
             vec![set_of(&free)?; voters]

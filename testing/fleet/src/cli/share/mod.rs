@@ -83,6 +83,8 @@ pub struct Share {
     cores: u8,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
     voters: u8,
+    #[arg(skip = 2u8)]
+    voter_cores: u8,
     #[arg(skip = 1u8)]
     replicas: u8,
     /// Give each node a disk of 3,000 IOPS and 125 MiB/s. It needs root

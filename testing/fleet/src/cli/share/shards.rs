@@ -75,7 +75,7 @@ struct Run {
 impl Shards {
     pub async fn run(self) -> Result<()> {
         crate::open_files::make_room()?;
-        let cores = Cores::divide(0, 1, self.cores.into())?;
+        let cores = Cores::divide(0, 2, 1, self.cores.into())?;
         let databases =
             step("starting the databases", async { Databases::start(self.shards.into()) }).await?;
         let cluster = Cluster::builder(server_binary(self.bucketsync.clone())?, &databases.directory, RULES)

@@ -54,7 +54,12 @@ impl Stage {
 
     /// The same, but it starts no node.
     pub async fn prepare(share: &Share, company: &Company) -> Result<(Self, Bench)> {
-        let cores = Cores::divide(share.voters.into(), share.replicas.into(), share.cores.into())?;
+        let cores = Cores::divide(
+            share.voters.into(),
+            share.voter_cores.into(),
+            share.replicas.into(),
+            share.cores.into(),
+        )?;
         let mut launch = Launch::of(share.bucketsync.clone(), share.voters);
         launch.rsa = share.rsa;
         let nodes = share.voters + share.replicas;

@@ -25,7 +25,7 @@ use super::super::flags::{HabitFlags, Output, Servers, Wire, positive, seconds, 
 use super::super::launch::server_binary;
 use super::super::{parse_flags, step};
 use super::Share;
-use super::company::{Company, STRIDE};
+use super::company::Company;
 use super::stage::Stage;
 use crate::bench::{Bench, Figure, Phase, Report, Section};
 use crate::clock;
@@ -51,10 +51,10 @@ pub struct Zone {
     /// How the zone is lost
     #[arg(long, default_value = "freeze", help_heading = "The stage")]
     fault: Fault,
-    /// Read replicas in each zone, beside its two-core voter
+    /// Read replicas in each zone, beside its voter
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=8), help_heading = "The stage")]
     replicas: u8,
-    /// Each replica's cores
+    /// Each node's cores
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..), help_heading = "The stage")]
     cores: u8,
     /// Give each node a disk of 3,000 IOPS and 125 MiB/s. It needs root
@@ -63,7 +63,7 @@ pub struct Zone {
     /// The data and the writes grow with them
     #[arg(long, default_value_t = 70_400, value_parser = clap::value_parser!(u64).range(60..=1_000_000), help_heading = "The stage")]
     tablets: u64,
-    /// Changes a second [default: a third of the tablets]
+    /// Changes a second [default: one for 12 tablets]
     #[arg(long, value_parser = positive, help_heading = "The stage")]
     rate: Option<f64>,
     /// Tablets take these in turn
@@ -94,7 +94,7 @@ struct Round {
     #[arg(long, value_name = "FILE")]
     haproxy: Option<PathBuf>,
     /// Slow the nodes down to this many cores' worth. The survivors take these in turn, voters first, and so do the others
-    #[arg(long, value_parser = positive, value_delimiter = ',', default_value = "1.2,1.2,0.9,0.6", value_name = "CORES")]
+    #[arg(long, value_parser = positive, value_delimiter = ',', default_value = "1,1,0.8,0.6", value_name = "CORES")]
     speeds: Vec<f64>,
     /// Tablets return evenly over this time
     #[arg(long, value_parser = seconds, default_value = "60")]
@@ -124,20 +124,20 @@ impl Zone {
         self.fault.check()?;
         self.round.config()?;
         let Self { cores, capped, tablets, rate, sample, seed, patience, .. } = self;
+        let company = Company::whole(tablets, seed);
         let share = Share {
             bucketsync: self.round.bucketsync.clone(),
             wire: self.wire.clone(),
             replicas: self.replicas * ZONES,
             cores,
             capped,
-            tablets: tablets.div_ceil(STRIDE),
-            rate,
+            voter_cores: cores,
+            rate: rate.or(Some(company.changes_per_second())),
             sample,
             seed,
             patience,
             ..Share::with_flags(&format!("--voters {ZONES}"))?
         };
-        let company = Company::whole(tablets, seed);
         let (stage, mut bench) = Stage::prepare(&share, &company).await?;
         for node in stage.nodes() {
             node.wrap_in(&["env", &format!("BUCKETSYNC_ZONE=region/{}", zone(node))]);
