@@ -1,52 +1,63 @@
 -- Cuts the streams of a node that has fallen silent. haproxy.cfg loads this.
 --
--- A check also times out when HAProxy itself is late. Cutting streams then would bring their tablets back at once, and make
--- HAProxy later still. So a node that is down loses its streams only if another node answered every check meanwhile.
+-- A check also times out when HAProxy, the network or a busy node is merely late. Cutting streams then would bring their
+-- tablets back at once, and make all three later still. So the less reliable checks have lately been, the longer a node must
+-- fail them. It must fail the checks of both backends, while a third of the nodes answer.
 
-local CHECKED_BACKEND = "ready"
+local QUICK_BACKEND, PATIENT_BACKEND = "with_room", "ready"
 local TICK_MS = 50
 
--- Either is proof. For `span_ms`, the other node passed each check within `slowest_ms`, and this script was never that late.
--- A silent node is marked down after about 2.4 s, so the first adds no wait. The second serves an HAProxy that stays slow.
-local PROOFS = {
-  { span_ms = 2500, slowest_ms = 250, silence_ms = 0 },
-  { span_ms = 6000, slowest_ms = math.huge, silence_ms = 6000 },
-}
+-- Counted from a node's first failed check. By then it has failed two more, and tablets that were connecting to it have
+-- moved on to another node.
+local LEAST_SILENCE_MS = 1100
+-- The silence must also be this many times the `doubt`: how late a sound node's answer may be just now.
+local SILENCE_PER_DOUBT = 6
+local DOUBT_HALF_LIFE_MS = 2000
+-- The doubt after a check has failed for what may be a sound node.
+local FALSE_ALARM_MS = 1000
 
 local function now_ms()
   local now = core.now()
   return now.sec * 1000 + now.usec // 1000
 end
 
--- By a node's name: when its last check was last seen to be a pass, and for each proof, when the node last fell short of it.
-local nodes = {}
-
-local function observe(name, stats, now, lateness_ms)
-  local node = nodes[name] or { answered = now, fell_short = { now, now } }
-  local has_answered = tostring(stats.check_status):find("L7OK") ~= nil
-  nodes[name], node.is_down = node, stats.status:find("^DOWN") ~= nil
-  if has_answered then node.answered = now end
-  for at, proof in ipairs(PROOFS) do
-    if not has_answered or math.max(stats.check_duration or 0, lateness_ms) > proof.slowest_ms then
-      node.fell_short[at] = now
-    end
-  end
+local function has_answered(stats)
+  return tostring(stats.check_status):find("L7OK") ~= nil
 end
 
-local function is_proven_silent(node, now)
-  if not node.is_down or node.answered == now then return false end
-  for at, proof in ipairs(PROOFS) do
-    for _, other in pairs(nodes) do
-      if now - other.fell_short[at] >= proof.span_ms and now - node.answered >= proof.silence_ms then return true end
+-- By the name of each node whose last check failed: since when its failures count.
+local silent_since = {}
+
+-- Returns the doubt that the nodes' last checks give.
+local function observe(now)
+  local durations, silent, doubt = {}, 0, 0
+  for name, server in pairs(core.backends[QUICK_BACKEND].servers) do
+    local stats = server:get_stats()
+    if stats.status:find("^MAINT") then
+      -- It is not checked, like the unused slots of a `server-template`.
+      silent_since[name] = nil
+    elseif has_answered(stats) then
+      table.insert(durations, stats.check_duration or 0)
+      if silent_since[name] then doubt = FALSE_ALARM_MS end
+      silent_since[name] = nil
+    else
+      silent = silent + 1
+      silent_since[name] = silent_since[name] or now
     end
   end
-  return false
+  if silent > 2 * #durations then
+    for name in pairs(silent_since) do silent_since[name] = now end
+    return FALSE_ALARM_MS
+  end
+  table.sort(durations)
+  return math.max(doubt, durations[#durations // 2 + 1] or 0)
 end
 
 local function cut(name)
   for _, backend in pairs(core.backends) do
     local server = backend.servers[name]
     local streams = server and server:get_stats().scur or 0
+    if server then server:check_force_down() end
     if streams > 0 then
       core.Warning(string.format("Server %s/%s is silent, so its %d streams are cut", backend.name, name, streams))
       server:shut_sess()
@@ -55,15 +66,18 @@ local function cut(name)
 end
 
 core.register_task(function()
-  local before = now_ms()
+  local before, doubt = now_ms(), 0
   while true do
     core.msleep(TICK_MS)
     local now = now_ms()
-    for name, server in pairs(core.backends[CHECKED_BACKEND].servers) do
-      observe(name, server:get_stats(), now, now - before - TICK_MS)
-    end
-    for name, node in pairs(nodes) do
-      if is_proven_silent(node, now) then cut(name) end
+    doubt = math.max(doubt * 0.5 ^ ((now - before) / DOUBT_HALF_LIFE_MS), now - before - TICK_MS, observe(now))
+    for name, since in pairs(silent_since) do
+      local patient = core.backends[PATIENT_BACKEND].servers[name]
+      if now - since >= math.max(LEAST_SILENCE_MS, SILENCE_PER_DOUBT * doubt)
+        and not (patient and has_answered(patient:get_stats()))
+      then
+        cut(name)
+      end
     end
     before = now
   end

@@ -93,26 +93,28 @@ async fn no_kind_of_health_check_passes_a_node_that_is_not_ready() {
 struct AdminPort {
     port: u16,
     /// For `/probes/room`, and for any other path.
-    statuses: watch::Sender<Option<[u16; 2]>>,
+    statuses: watch::Sender<[u16; 2]>,
     probes: watch::Receiver<usize>,
 }
+
+const SILENT: u16 = 0;
 
 impl AdminPort {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let port = listener.local_addr().unwrap().port();
-        let ((statuses, wanted), (count, probes)) = (watch::channel(Some([200; 2])), watch::channel(0));
+        let ((statuses, wanted), (count, probes)) = (watch::channel([200; 2]), watch::channel(0));
         tokio::spawn(async move {
             let mut unanswered = Vec::new();
             while let Ok((socket, _)) = listener.accept().await {
                 let (mut socket, mut line, statuses) =
                     (BufReader::new(socket), String::new(), *wanted.borrow());
-                let Some(statuses) = statuses else {
-                    unanswered.push(socket);
-                    continue;
-                };
                 let _ = socket.read_line(&mut line).await;
                 let status = statuses[usize::from(!line.contains("/probes/room"))];
+                if status == SILENT {
+                    unanswered.push(socket);
+                    continue;
+                }
                 let _ = socket.write_all(format!("HTTP/1.0 {status} Status\r\n\r\n").as_bytes()).await;
                 count.send_modify(|count| *count += 1);
             }
@@ -122,7 +124,7 @@ impl AdminPort {
 
     /// Returns once HAProxy has had more such answers than it takes to declare a node dead.
     async fn answer(&mut self, statuses: [u16; 2]) {
-        self.statuses.send_replace(Some(statuses));
+        self.statuses.send_replace(statuses);
         let enough = *self.probes.borrow() + 10;
         self.probes.wait_for(|&count| count >= enough).await.unwrap();
     }
@@ -158,7 +160,7 @@ async fn haproxy_spares_a_busy_or_draining_node_new_tablets_and_cuts_only_a_sile
         node.assert_catches_up(&mut device, "ann").await;
     }
 
-    admin.statuses.send_replace(None);
+    admin.statuses.send_replace([SILENT; 2]);
     eventually("HAProxy cuts the stream", || node.server.stats().open_streams == 0).await;
 }
 
@@ -175,13 +177,34 @@ async fn haproxy_cuts_no_stream_while_all_of_its_checks_time_out() {
     let mut device = Device { tablet, connection, transport };
     admins[0].answer([200; 2]).await;
 
-    admins.iter().for_each(|admin| _ = admin.statuses.send_replace(None));
+    admins.iter().for_each(|admin| _ = admin.statuses.send_replace([SILENT; 2]));
     let is_out = async || (status_at(haproxy.address(), "GET /probes/liveness").await == 503).then_some(());
     wait_for("HAProxy to take both for down", is_out).await.unwrap();
     let [first, second] = &mut admins;
     tokio::join!(first.answer([200; 2]), second.answer([200; 2]));
     node.write("ann", 0..1, 50);
     node.assert_catches_up(&mut device, "ann").await;
+}
+
+/// An HAProxy with one late thread sees that.
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_cuts_no_node_that_answers_either_of_its_checks() {
+    let (node, other) = (Node::start(options()).await, Node::start(options()).await);
+    let (mut admin, mut other_admin) = (AdminPort::start().await, AdminPort::start().await);
+    let upstreams = [(&node, &admin), (&other, &other_admin)]
+        .map(|(node, admin)| Upstream { address: node.address, admin_port: admin.port });
+    let haproxy = Haproxy::balance(&upstreams).await.unwrap();
+    other_admin.answer([400; 2]).await;
+    let (mut tablet, transport) = (Tablet::new("tablet", Mode::Full), OVER_HTTP[0]);
+    let endpoint = format!("http://{}", haproxy.address()).parse().unwrap();
+    let connection = Connection::open(&endpoint, &token("ann"), &tablet.connect(), transport).await.unwrap();
+    let mut device = Device { tablet, connection, transport };
+
+    for statuses in [[200, SILENT], [SILENT, 200]] {
+        admin.answer(statuses).await;
+        node.write("ann", 0..1, 50);
+        node.assert_catches_up(&mut device, "ann").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
