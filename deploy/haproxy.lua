@@ -7,8 +7,8 @@
 local QUICK_BACKEND, PATIENT_BACKEND = "with_room", "ready"
 local TICK_MS = 50
 
--- Counted from a node's first failed check. By then it has failed two more, and tablets that were connecting to it have
--- moved on to another node.
+-- Counted from a node's first failed check. By then it has left two more unanswered, and tablets that were connecting to it
+-- have moved on to another node.
 local LEAST_SILENCE_MS = 1100
 -- The silence must also be this many times the `doubt`: how late a sound node's answer may be just now.
 local SILENCE_PER_DOUBT = 6
