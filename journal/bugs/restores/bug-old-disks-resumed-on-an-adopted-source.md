@@ -22,9 +22,9 @@ know whose slot it finds. The rule does not ask for an adoption, since still old
 
 **Cost.** Disks from just before a failover that kept the slot now compare the tables too.
 
-**Not covered.** A slot is also made again with no new epoch, if a restored disk image has every write of the record and every published commit, and lacks only commits that were read and not yet published. To meet that,
-the nodes' disks must then be restored to just that moment, before the new slot has moved on. No seed has done so. A number for each slot in the record would close it.
+**A wrong guess.** A restored disk image that lacks only unpublished commits seemed to get a new slot with no new epoch, and so to need a number for each slot in the record. A scripted run showed otherwise:
+the leader gives the slot up and connects again, and a log with no position always begins an epoch.
 
-## Test
+## Tests
 
-`old_disks_do_not_resume_on_a_source_that_has_been_adopted_since`, in the simulation. Without the fix it serves the rows of no commit.
+`old_disks_do_not_resume_on_a_source_that_has_been_adopted_since` and `nor_on_one_that_has_lost_only_what_was_not_published`, in the simulation. Without the fix they serve the rows of no commit.

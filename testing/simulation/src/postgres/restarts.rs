@@ -267,6 +267,13 @@ impl FakeServer {
         reply
     }
 
+    /// As a commit to another database does, it only moves the position.
+    #[cfg(test)]
+    pub fn commit_elsewhere(&mut self) {
+        let commit = Commit::new(self.next_xid(), Vec::new(), self.latest().clone());
+        self.commit(commit);
+    }
+
     pub fn lose_slots(&mut self) {
         self.slots.clear();
         // Nodes that have been away cannot tell that the restart came first.

@@ -62,29 +62,46 @@ fn nor_does_it_if_the_standby_has_just_been_restarted() {
     }
 }
 
-/// The source's new history has a commit that ends just where the old disks had stopped, and the slot that was made again is there too.
 #[test]
 fn old_disks_do_not_resume_on_a_source_that_has_been_adopted_since() {
     for mut world in clusters(1, 0).take(4) {
-        let source = world.around.sources[FIRST].clone();
-        let is_read = |_: &World| {
-            let server = source.lock();
-            server.slots.values().eq([&server.end()])
-        };
         let image = back_up_source(&mut world);
         run_for(&mut world, 6000);
-        let writes = std::mem::take(&mut world.apps[FIRST].writes);
-        time_until(&mut world, is_read);
-        let (disks, slots) = (world.nodes[0].disks.copy(), source.lock().slots.clone());
-        world.apps[FIRST].writes = writes;
-        restore_source(&mut world, image, Recovery::BaseBackup);
-        time_until(&mut world, |world| world.counted(TAKEN_BACK) == 1);
-        time_until(&mut world, |_| slots.values().all(|it| *it < source.lock().end()));
-        world.replace_disks(0, disks);
-        source.lock().slots = slots;
-        settle(&mut world);
+        restore_source_and_then_disks(&mut world, image, Recovery::BaseBackup);
         assert_eq!(world.counted(ADOPTIONS), 1);
     }
+}
+
+/// The image lacks only commits that changed no row, so the leader makes a new slot unasked.
+#[test]
+fn nor_on_one_that_has_lost_only_what_was_not_published() {
+    for mut world in clusters(1, 0) {
+        let writes = std::mem::take(&mut world.apps[FIRST].writes);
+        run_for(&mut world, 12_000);
+        let source = world.around.sources[FIRST].clone();
+        let image = source.lock().image();
+        (0..20).for_each(|_| source.lock().commit_elsewhere());
+        world.apps[FIRST].writes = writes;
+        restore_source_and_then_disks(&mut world, image, Recovery::Crash);
+        assert_eq!(world.counted(ADOPTIONS), 0);
+    }
+}
+
+/// The source's new history has a commit that ends just where the old disks had stopped, and the slot that was made again is there too.
+fn restore_source_and_then_disks(world: &mut World, image: Image, recovery: Recovery) {
+    let source = world.around.sources[FIRST].clone();
+    let writes = std::mem::take(&mut world.apps[FIRST].writes);
+    time_until(world, |_| {
+        let server = source.lock();
+        server.slots.values().eq([&server.end()])
+    });
+    let (disks, slots) = (world.nodes[0].disks.copy(), source.lock().slots.clone());
+    world.apps[FIRST].writes = writes;
+    restore_source(world, image, recovery);
+    time_until(world, |_| slots.iter().all(|(dataset, old)| source.lock().slots.get(dataset) > Some(old)));
+    world.replace_disks(0, disks);
+    source.lock().slots = slots;
+    settle(world);
 }
 
 #[test]
