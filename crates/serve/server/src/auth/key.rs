@@ -6,7 +6,7 @@ use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use serde::{Deserialize, Serialize};
 
-use super::BASE64_URL;
+use super::{BASE64_URL, es256};
 
 const OFF_CURVE: &str = "its point is not on the curve";
 
@@ -80,7 +80,9 @@ pub struct Key {
 
 enum Material {
     Secret(Vec<u8>),
-    Rsa(RsaPublicKeyComponents<Vec<u8>>),
+    /// Parsed once for each algorithm.
+    Rsa(Vec<(Algorithm, ParsedPublicKey)>),
+    P256(es256::PublicKey),
     Curve(Algorithm, ParsedPublicKey),
     /// The one curve that AWS-LC lacks.
     Ed448(Box<ed448_goldilocks::VerifyingKey>),
@@ -121,6 +123,7 @@ impl Key {
             && match self.material {
                 Material::Secret(_) => algorithm.hmac().is_some(),
                 Material::Rsa(_) => algorithm.rsa().is_some(),
+                Material::P256(_) => algorithm == Algorithm::ES256,
                 Material::Curve(own, _) => own == algorithm,
                 Material::Ed448(_) => algorithm == Algorithm::EdDSA,
             }
@@ -132,9 +135,10 @@ impl Key {
                 Material::Secret(secret) => algorithm.hmac().is_some_and(|hash| {
                     hmac::verify(&hmac::Key::new(hash, secret), message, signature).is_ok()
                 }),
-                Material::Rsa(key) => {
-                    algorithm.rsa().is_some_and(|rsa| key.verify(rsa, message, signature).is_ok())
-                }
+                Material::Rsa(keys) => keys
+                    .iter()
+                    .any(|(own, key)| *own == algorithm && key.verify_sig(message, signature).is_ok()),
+                Material::P256(key) => key.verifies(message, signature),
                 Material::Curve(_, key) => key.verify_sig(message, signature).is_ok(),
                 Material::Ed448(key) => {
                     signature.try_into().is_ok_and(|signature| key.verify_raw(&signature, message).is_ok())
@@ -174,11 +178,15 @@ impl Material {
                 if !(256..=1024).contains(&key.n.len()) {
                     return Err("an RSA key must have 2048 to 8192 bits".into());
                 }
-                Self::Rsa(key)
+                let parse = |it: Algorithm| Some((it, key.to_parsed_public_key(it.rsa()?).ok()?));
+                Self::Rsa(
+                    [Algorithm::RS256, Algorithm::RS384, Algorithm::RS512]
+                        .into_iter()
+                        .filter_map(parse)
+                        .collect(),
+                )
             }
-            ("EC", Some("P-256")) => {
-                curve(Algorithm::ES256, &signature::ECDSA_P256_SHA256_FIXED, point(32)?)?
-            }
+            ("EC", Some("P-256")) => Self::P256(es256::PublicKey::new(&point(32)?).ok_or(OFF_CURVE)?),
             ("EC", Some("P-384")) => {
                 curve(Algorithm::ES384, &signature::ECDSA_P384_SHA384_FIXED, point(48)?)?
             }
