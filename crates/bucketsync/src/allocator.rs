@@ -1,8 +1,11 @@
 //! The allocator, and its settings. `journal/decisions/load/a-tablets-memory.md` compares it with others.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::CStr;
 use std::ops::Range;
 use std::time::Duration;
+
+use tikv_jemallocator::Jemalloc;
 
 /// A stream of wide rows can leave 20 MB of freed blocks in this time.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -14,8 +17,44 @@ const SLACK_BYTES: u64 = 56 << 20;
 /// jemalloc's default.
 const USUAL_DECAY_MS: isize = 10_000;
 
+/// A block up to this size lies in a slab, so it cannot grow in place.
+const SMALL_BYTES: usize = 14 << 10;
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// jemalloc has no fast path for resizing, so a small block is moved by those for allocating and freeing.
+struct Allocator;
+
+// SAFETY: every block is jemalloc's, and is freed with the layout that it was allocated with.
+#[allow(unsafe_code, reason = "an allocator deals in raw pointers")]
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if layout.size() > SMALL_BYTES {
+                return Jemalloc.realloc(block, layout, size);
+            }
+            let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                Jemalloc.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
 
 /// - Most memory is freed by another thread than took it, so threads share two arenas and reuse each other's.
 /// - A thread returns what has been free for 10 s, even while the node is idle.
