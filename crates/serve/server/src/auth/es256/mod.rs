@@ -90,6 +90,7 @@ impl Multiples {
         let bytes = of_key.to_le_bytes();
         let terms = self.0.iter().zip(bytes.iter());
         let mut terms = terms.filter_map(|(row, &byte)| Some(&row[usize::from(byte.checked_sub(1)?)]));
+        terms.clone().for_each(Point::prefetch);
         terms.try_fold(Point::multiple_of_generator(&of_generator.to_be_bytes())?, Point::plus)
     }
 }

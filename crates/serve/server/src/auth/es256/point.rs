@@ -63,6 +63,16 @@ impl Point {
         NonNull::new(unsafe { EC_POINT_dup(self.0.as_ptr(), EC_group_p256()) }).map(Self)
     }
 
+    /// Starts to bring it into the processor's cache. AWS-LC does not tell its size, which is about four cache lines.
+    pub fn prefetch(&self) {
+        for line in 0..4 {
+            // SAFETY: a value of no size is at every address but null.
+            bucketsync_store::prefetch(unsafe {
+                &*self.0.as_ptr().cast::<()>().wrapping_byte_add(64 * line)
+            });
+        }
+    }
+
     /// The points may be equal, opposite or at infinity.
     pub fn plus(self, other: &Self) -> Option<Self> {
         let sum = self.0.as_ptr();
