@@ -121,6 +121,8 @@ mod tests {
     use std::fs;
     use std::time::{Duration, Instant};
 
+    use super::SMALL_BYTES;
+
     #[test]
     fn every_arena_returns_freed_blocks_at_once_only_while_memory_is_short() {
         std::hint::black_box(vec![1u8; 1 << 20]);
@@ -153,6 +155,20 @@ mod tests {
         while !has_thread() {
             assert!(began.elapsed() < Duration::from_secs(60), "jemalloc has no background thread");
             std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn a_resized_block_keeps_its_contents_and_its_alignment() {
+        #[repr(align(256))]
+        struct Aligned(usize);
+
+        let (most, mut items) = (2 * SMALL_BYTES / size_of::<Aligned>(), Vec::new());
+        for len in (1..most).chain((1..most).rev()) {
+            items.reserve_exact(len.saturating_sub(items.len()));
+            items.resize_with(len, || Aligned(len));
+            items.shrink_to_fit();
+            assert!(items.as_ptr().is_aligned() && items.iter().map(|item| item.0).eq(1..=len));
         }
     }
 }
