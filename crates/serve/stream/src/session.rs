@@ -225,9 +225,10 @@ impl Session {
         &self.following.follower
     }
 
-    /// Whether the cluster has a record of this client's write checkpoints.
-    pub fn has_write_record(&self) -> bool {
-        self.write_record.exists()
+    /// Whether its checkpoints are known to carry the floor, and so release whatever its client awaits. Call it before the
+    /// first step.
+    pub fn carries_floor(&self) -> bool {
+        self.write_record.is_assigned(&self.following.hub.store().snapshot())
     }
 
     /// Has its checkpoints carry this write checkpoint or a higher one, even with no record.

@@ -101,7 +101,9 @@ impl WriteRecord {
         self.record.map(|record| record.carried(self.floor)).max(self.least)
     }
 
-    pub fn exists(&self) -> bool {
-        self.record.is_some()
+    /// Whether it has read an assigned number, and the record has not changed since.
+    pub fn is_assigned(&self, snapshot: &CheckpointGuard) -> bool {
+        matches!(self.record, Some(WriteCheckpoint::Assigned(_)))
+            && self.bucket.as_ref().is_some_and(|bucket| !bucket.has_moved(snapshot, ChangedBuckets::ALL))
     }
 }

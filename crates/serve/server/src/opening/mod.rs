@@ -227,7 +227,7 @@ impl Applicant {
         let open = move || {
             let mut charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             charged.session.set_guard(guard);
-            let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
+            let may_wait = !charged.session.carries_floor();
             let revocations = revocation::Watch::new(hub.store().clone(), watched, &mut charged.session);
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;

@@ -14,7 +14,6 @@ use bucketsync_model::{
     Branch, Era, OpId, WriteCheckpoint, WriteRequest, bucket_prefix, write_checkpoint_bucket,
 };
 use bucketsync_store::{Store, TabletPosition};
-use bucketsync_stream::Session;
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -168,15 +167,6 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
             pause = (pause * 2).min(retry * 10);
         }
     }))
-}
-
-/// Whether the session's checkpoints carry the floor, and so release whatever its client awaits. It may read the disk.
-pub fn carries_floor(store: &Store, session: &Session, (user_id, client_id): (&str, &str)) -> bool {
-    session.has_write_record()
-        && matches!(
-            read_record(store, &write_checkpoint_bucket(user_id, client_id)),
-            Some((_, WriteCheckpoint::Assigned(_)))
-        )
 }
 
 /// The client's record, and the op that wrote it. A store that cannot tell has stopped, and serves nobody.
