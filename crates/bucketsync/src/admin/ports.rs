@@ -29,15 +29,26 @@ const SPARE_LIMIT: Duration = Duration::from_millis(500);
 const HEAD_LIMIT: Duration = Duration::from_secs(10);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// The first byte of a TLS handshake.
+const TLS_HANDSHAKE: u8 = 22;
+
 /// `--admin-listen`: the admin routes and the probes, with the client port's TLS.
+///
+/// The probes are also answered without it. They take no token and hold no secret, and a fleet's balancers ask hundreds of
+/// times a second, each time on a new connection.
 pub async fn serve_admin(node: &Arc<Node>, listener: Option<TcpListener>) {
     let Some(listener) = listener else { return };
     let (all, probes) = (routes(node.clone()).merge(node.server.probes()), node.server.probes());
     let server = node.server.clone();
-    let serve = move |tcp, routes, is_spare| {
-        let server = server.clone();
+    let plain = probes.clone().fallback(async || (StatusCode::BAD_REQUEST, "this path needs https://"));
+    let serve = move |tcp: TcpStream, routes, is_spare| {
+        let (server, plain) = (server.clone(), plain.clone());
         async move {
-            if let Some(socket) = server.secure(tcp).await {
+            let mut first = [0];
+            let Ok(Ok(1)) = timeout(HEAD_LIMIT, tcp.peek(&mut first)).await else { return };
+            if server.has_tls() && first != [TLS_HANDSHAKE] {
+                answer(tcp, plain, is_spare).await;
+            } else if let Some(socket) = server.secure(tcp).await {
                 answer(socket, routes, is_spare).await;
             }
         }

@@ -190,6 +190,10 @@ impl Server {
         self.0.credentials.authenticator().health()
     }
 
+    pub fn has_tls(&self) -> bool {
+        self.0.credentials.tls().is_some()
+    }
+
     /// Gives a connection to another port the client port's TLS, if it has any. None if the handshake fails.
     pub async fn secure(&self, tcp: TcpStream) -> Option<impl AsyncRead + AsyncWrite + Unpin + Send + use<>> {
         port::secure(&self.0, tcp, std::time::Duration::ZERO).await

@@ -65,7 +65,11 @@ impl Places {
     }
 
     pub fn is_nearly_full(&self) -> bool {
-        self.metrics.streams.get() >= self.open_to_all()
+        self.is_nearly_full_with(0)
+    }
+
+    pub fn is_nearly_full_with(&self, more_streams: usize) -> bool {
+        self.metrics.streams.get() + more_streams >= self.open_to_all()
     }
 
     /// What the streams leave.

@@ -6,7 +6,6 @@
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::{self, Write};
-use std::net::SocketAddr;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
@@ -23,7 +22,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::link::Link;
-use crate::connection::routes::{self, Answer, Handoff};
+use crate::connection::routes::{self, Answer, Caller, Handoff};
 use crate::connection::socket::{self, Socket};
 use crate::downloads::line_size::FAR;
 use crate::opening;
@@ -71,19 +70,21 @@ impl Waiting {
 pub async fn serve(
     shared: &Shared,
     socket: Socket,
-    address: SocketAddr,
+    caller: Caller,
     admin: &Router,
     unanswered: Share,
 ) -> Option<Box<Pump>> {
     let (takeover, unanswered) = (&Mutex::new(None), &Mutex::new(Some(unanswered)));
     let waiting = &Mutex::new(Waiting::Until(Instant::now() + shared.timeouts.request));
+    let first_bytes = &Mutex::new(Some(caller.since));
     let service = service_fn(|request| {
         Box::pin(async move {
             *unanswered.lock() = Some(shared.metrics.unanswered.add(1));
             *waiting.lock() = Waiting::No;
             let has_sequel =
                 routes::is_preflight(&request) && !request.headers().contains_key("x-forwarded-for");
-            match routes::answer(shared, request, address, admin).await {
+            let since = first_bytes.lock().take().unwrap_or_else(std::time::Instant::now);
+            match routes::answer(shared, request, Caller { since, ..caller }, admin).await {
                 Answer::Respond(mut response) => {
                     unanswered.lock().take();
                     *waiting.lock() = Waiting::after(shared, &mut response, has_sequel);

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::connection::http;
+use crate::connection::routes::Caller;
 use crate::connection::socket::{self, Socket};
 use crate::connection::tls::TlsStream;
 use crate::connection::write_batch::BatchedTcp;
@@ -110,7 +111,7 @@ async fn until_stream(
     }
     let mut serving = pin!(async {
         let socket = secure(shared, tcp, shared.overload.decisions().write_delay).await?;
-        http::serve(shared, socket, address, &admin, unanswered).await
+        http::serve(shared, socket, Caller { address, since: asked }, &admin, unanswered).await
     });
     // The first poll does the costly part of a handshake. Later ones can come no faster than the first ones did.
     poll_fn(|cx| (serving.as_mut().poll(cx), pass.take()).0).await

@@ -72,7 +72,14 @@ enum Probe {
     Room,
 }
 
-pub async fn answer(shared: &Shared, request: Request, address: SocketAddr, admin: &Router) -> Answer {
+/// Who sent a request, and when it began to arrive. For a connection's first, that is before the handshake.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub address: SocketAddr,
+    pub since: Instant,
+}
+
+pub async fn answer(shared: &Shared, request: Request, caller: Caller, admin: &Router) -> Answer {
     let endpoint = match request.uri().path() {
         "/sync/stream" => Endpoint::Stream,
         "/sync/snapshot" => Endpoint::Snapshot,
@@ -89,7 +96,7 @@ pub async fn answer(shared: &Shared, request: Request, address: SocketAddr, admi
         // HAProxy's health check asks with OPTIONS, and takes any success for health.
         (Endpoint::Probe(kind), &Method::OPTIONS) if !is_preflight(&request) => Ok(probe(shared, kind)),
         (_, &Method::OPTIONS) => Ok(preflight(request.headers())),
-        (Endpoint::Stream, &Method::POST | &Method::GET) => match stream(shared, request, address).await {
+        (Endpoint::Stream, &Method::POST | &Method::GET) => match stream(shared, request, caller).await {
             Ok(takeover) => return Answer::TakeOver(takeover),
             Err(refusal) => Err(refusal),
         },
@@ -168,12 +175,18 @@ fn probe(shared: &Shared, kind: Probe) -> Response {
     (if passes_anyway { StatusCode::OK } else { StatusCode::BAD_REQUEST }, Json(body)).into_response()
 }
 
-async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Handoff, Refusal> {
-    let (head, body) = request.into_parts();
+async fn stream(shared: &Shared, request: Request, caller: Caller) -> Result<Handoff, Refusal> {
+    let ((head, body), Caller { address, since: waits_since }) = (request.into_parts(), caller);
     let headers = &head.headers;
     let user_agent = excerpt(user_agent(headers)).into();
-    let origin =
-        |transport| Origin { address, transport, user_agent, arrived: Instant::now(), is_far: false };
+    let origin = |transport| Origin {
+        address,
+        transport,
+        user_agent,
+        arrived: Instant::now(),
+        waits_since,
+        is_far: false,
+    };
 
     if head.method == Method::GET {
         let not_an_upgrade = || Reason::BadRequest.because("A stream needs a POST or a WebSocket upgrade");

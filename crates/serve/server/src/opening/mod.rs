@@ -26,6 +26,7 @@ use crate::connection::http::MAX_HEAD_BYTES;
 use crate::connection::link::{Content, Event, Link};
 use crate::connection::{negotiate, request};
 use crate::downloads::line_size;
+use crate::overload::RETRY_WAIT;
 use crate::pump::notices::Notices;
 use crate::pump::open_stream::OpenStream;
 use crate::pump::{Begun, Pump, SessionOutput};
@@ -134,13 +135,17 @@ pub fn check_client_id(client_id: &str) -> Result<(), Refusal> {
 }
 
 pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>, Refusal> {
-    let Asked { admission, origin, identity, mut request, mut charge, format, encoding } = *asked;
+    let Asked { admission, mut origin, identity, mut request, mut charge, format, encoding } = *asked;
     check_client_id(&request.client_id)?;
     request.takes_any_order = negotiate::takes_any_order(&request, &origin.user_agent);
     let is_guarded =
         shared.guards_soft_clears && negotiate::has_faulty_soft_clear(&request, &origin.user_agent);
     let guard = SoftClearGuard::take_from(&mut request, is_guarded);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
+    let is_reconnect = shared.overload.is_reconnect(&request);
+    if is_reconnect {
+        origin.waits_since = origin.waits_since.checked_sub(RETRY_WAIT).unwrap_or(origin.waits_since);
+    }
     let token_expires = identity.expires;
     let mut registration = shared.registry.register(origin, &identity, &request);
     if admission.is_revoked(shared, identity.key) {
@@ -152,7 +157,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     let applicant = Applicant { identity, request, guard, charge };
     let mut body = Body::new(format, encoding);
     body.effort = shared.downloads.effort(registration.record.origin.is_far);
-    let start = applicant.refer_or_serve(shared, &registration.record, body).await;
+    let start = applicant.refer_or_serve(shared, &registration.record, body, is_reconnect).await;
     let start = start.inspect_err(|refusal| registration.refuse(refusal))?;
     Ok(Box::new(Opened { start, format, encoding, token_expires, registration, admission }))
 }
@@ -163,10 +168,11 @@ impl Applicant {
         shared: &'a Shared,
         record: &Arc<StreamInfo>,
         body: Body,
+        is_reconnect: bool,
     ) -> Result<Start<'a>, Refusal> {
         let has_quota = || shared.referrals.take(record);
         let is_referred = match shared.availability.readiness() {
-            Ok(()) => referral::is_due(shared) && has_quota(),
+            Ok(()) => referral::is_due(shared, is_reconnect) && has_quota(),
             Err(_) => shared.availability.may_serve().is_ok() && has_quota(),
         };
         if !is_referred {
@@ -235,7 +241,8 @@ impl Applicant {
         };
         let session = Box::pin(async move {
             let _place = place;
-            let opened = Turn::wait(user).await.run(&shared.catch_ups, record.origin.arrived, stage, open);
+            let opened =
+                Turn::wait(user).await.run(&shared.catch_ups, record.origin.waits_since, stage, open);
             let ((output, first_step), may_wait) =
                 opened.await.map_err(|_| Reason::Failed.because("The request failed"))??;
             shared.catch_ups.charge(output.unsent());

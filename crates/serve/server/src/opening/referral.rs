@@ -27,9 +27,10 @@ pub const LAST_PATIENCE: Duration = Duration::from_secs(4);
 const GAP: Duration = Duration::from_millis(5);
 
 /// Whether a new stream would be better off elsewhere.
-pub fn is_due(shared: &Shared) -> bool {
+pub fn is_due(shared: &Shared, is_reconnect: bool) -> bool {
     let decisions = shared.overload.decisions();
-    decisions.most_applicants.is_some_and(|most| shared.metrics.applicants.get() >= most)
+    (!is_reconnect || decisions.refers_reconnects)
+        && decisions.most_applicants.is_some_and(|most| shared.metrics.applicants.get() >= most)
         && rand::random_bool(decisions.referred_share)
 }
 

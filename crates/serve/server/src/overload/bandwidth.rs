@@ -24,6 +24,41 @@ const LONGEST_EPISODE: Duration = Duration::from_secs(8);
 /// A limit that has not been tested by a queue for this long is lifted.
 const MEMORY: Duration = Duration::from_secs(20);
 
+/// How slowly a rate that the link has carried is forgotten.
+const CARRIED_MEMORY: Duration = Duration::from_secs(120);
+const CLEAR_SPELL: Duration = Duration::from_secs(1);
+
+/// The best rate of downloads that has lately caused no queue.
+///
+/// Packets also queue for a processor. Stopping downloads does not help then, and the speed that it would measure is far too low.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Carried {
+    best: f64,
+    lately: f64,
+    /// The bytes and the time of the present spell with no queue.
+    spell: (f64, Duration),
+    /// The rate of the spell before. It counts once the present one ends, since a queue shows late.
+    unconfirmed: f64,
+}
+
+impl Carried {
+    /// Takes what [`Bandwidth::limit`] does. Returns whether downloads are at under half of the best rate.
+    pub fn is_far_above(&mut self, elapsed: Duration, sent_bytes: f64, delay: Duration) -> bool {
+        self.best *= (-elapsed.div_duration_f64(CARRIED_MEMORY)).exp();
+        self.lately = 0.8 * self.lately + 0.2 * sent_bytes / elapsed.as_secs_f64();
+        let (bytes, time) = (self.spell.0 + sent_bytes, self.spell.1 + elapsed);
+        if delay >= DRAINED {
+            (self.spell, self.unconfirmed) = Default::default();
+        } else if time >= CLEAR_SPELL {
+            self.best = self.best.max(self.unconfirmed);
+            (self.spell, self.unconfirmed) = (Default::default(), bytes / time.as_secs_f64());
+        } else {
+            self.spell = (bytes, time);
+        }
+        self.best > 2.0 * self.lately.max(TRICKLE)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Bandwidth {
     phase: Phase,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::bandwidth::Bandwidth;
+use super::bandwidth::{Bandwidth, Carried};
 use super::load::{Counts, Load};
 use super::meters::{LatenessMeter, TabletQueue, Usage, UsageMeter, WaitMeter};
 use super::referrals::{MANY_PEERS, NoRoom, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
@@ -85,6 +85,8 @@ pub struct Measurements {
     pub streams: usize,
     /// A limit that few more streams would reach.
     pub nearly_out_of: Option<Resource>,
+    /// Whether the handshakes that are waiting will take its last places.
+    pub is_booked_up: bool,
     pub demand: Demand,
     pub cpu: CpuUse,
     /// The time that downloads' threads spent in steps, computing or waiting for the disk.
@@ -105,6 +107,8 @@ pub struct Decisions {
     /// While this many tablets wait for a session, `referred_share` of the new ones are referred.
     pub most_applicants: Option<usize>,
     pub referred_share: f64,
+    /// Whether tablets that have just lost a stream are referred as new ones are.
+    pub refers_reconnects: bool,
     /// The share of the tablets that are waiting which would be better off elsewhere.
     pub share_to_move: f64,
     /// Present while a balancer should send new tablets elsewhere.
@@ -146,6 +150,7 @@ impl Decisions {
 #[derive(Default)]
 pub struct Controller {
     bandwidth: Bandwidth,
+    carried: Carried,
     usage: UsageMeter,
     waits: WaitMeter,
     lateness: LatenessMeter,
@@ -162,14 +167,16 @@ impl Controller {
         let TabletQueue { wait, lasting_wait, .. } = queue;
         self.backlog_age =
             if now.steps_waiting > 4 * now.cores { self.backlog_age + now.elapsed } else { Duration::ZERO };
-        let download_bytes_per_second =
-            self.bandwidth.limit(now.elapsed, now.download_bytes as f64, now.link_delay);
-        let fills_link = self.bandwidth.binds();
         let lateness = self.lateness.read(now);
         // Once work is late, idle cores prove nothing. A quota of half a core keeps the process from them, for example.
         let is_late = lasting_wait > REFERRAL_COST || now.update_wait > LATE_UPDATE || !lateness.is_zero();
         let in_use = (usage.serving + usage.other).min(if is_late { 1.0 } else { usage.taken });
         let (lacks_cpu, pressure) = (in_use > PRESSING_USAGE.end, ramp(in_use, PRESSING_USAGE));
+        let sent = now.download_bytes as f64;
+        let link_has_room = self.carried.is_far_above(now.elapsed, sent, now.link_delay);
+        let link_delay = if lacks_cpu && link_has_room { Duration::ZERO } else { now.link_delay };
+        let download_bytes_per_second = self.bandwidth.limit(now.elapsed, sent, link_delay);
+        let fills_link = self.bandwidth.binds();
         let is_busy = lacks_cpu || fills_link;
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
@@ -180,6 +187,7 @@ impl Controller {
             load: self.load,
             lasting_wait,
             is_nearly_full: now.nearly_out_of.is_some(),
+            is_booked_up: now.is_booked_up,
             // Where few nodes would share its tablets, it takes a late log to prove the need.
             needs_cores: now.is_leader && usage.other > LEADER_SHARE && (is_large || is_falling_behind),
             is_leader: now.is_leader,
@@ -207,6 +215,7 @@ impl Controller {
             } else {
                 referrals.fair_wait.map(|wait| queue.most_applicants(wait))
             },
+            refers_reconnects: referrals.includes_reconnects,
             share_to_move: referrals.share_to_move,
             no_room: referrals.no_room,
             drops_handshakes: sheds && is_large,

@@ -17,6 +17,7 @@ mod gate;
 mod load;
 mod meters;
 pub mod priority;
+mod recency;
 mod referrals;
 #[cfg(test)]
 mod simulation;
@@ -40,6 +41,8 @@ use self::fair_queue::FairQueue;
 pub use self::gate::Gate;
 use self::load::Counts;
 pub use self::load::Load;
+use self::recency::RecentCheckpoints;
+pub use self::referrals::RETRY_WAIT;
 use self::spare_cpu::{CpuUse, SpareCpu};
 use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
@@ -57,6 +60,7 @@ pub struct Overload {
     pub gate: Arc<Gate<Pump>>,
     decisions: RwLock<Decisions>,
     openings: Mutex<Openings>,
+    recent: RwLock<RecentCheckpoints>,
 }
 
 impl Overload {
@@ -65,11 +69,17 @@ impl Overload {
             gate: Gate::new(TURNS_PER_CORE * cores),
             decisions: Decisions::idle(cores).into(),
             openings: Mutex::default(),
+            recent: RwLock::default(),
         }
     }
 
     pub fn stage_of_opening(&self, request: &StreamRequest) -> Stage {
         self.openings.lock().stage(request)
+    }
+
+    /// Whether the tablet has just lost a stream.
+    pub fn is_reconnect(&self, request: &StreamRequest) -> bool {
+        self.recent.read().reach(&request.buckets)
     }
 
     pub fn decisions(&self) -> Decisions {
@@ -112,6 +122,8 @@ pub async fn control(shared: &Shared) {
         tokio::time::sleep(PERIOD).await;
         let now = Totals::read(shared);
         let decisions = controller.decide(&measure(shared, &before, &now, threads.take(), &mut spare_cpu));
+        let published = shared.hub.store().published();
+        shared.overload.recent.write().note(now.at, published);
         before = now;
 
         *shared.overload.decisions.write() = decisions;
@@ -154,6 +166,7 @@ fn measure(
         steps_waiting: shared.catch_ups.waiting(),
         streams: shared.metrics.streams.get(),
         nearly_out_of: shared.nearly_out_of(),
+        is_booked_up: shared.places.is_nearly_full_with(gate.handshakes_waiting()),
         demand,
         // A quiet node is spared the reading.
         cpu: if demand == Demand::default() {

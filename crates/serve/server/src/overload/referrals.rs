@@ -4,6 +4,8 @@
 //! from the app's backend. So a node refers freely only to peers that have room. Between nodes that are all past their
 //! capacity, referrals are rationed, and the slowest nodes get the ration.
 //!
+//! A referral also costs a tablet its place in the order. So one that has waited already is referred only to room.
+//!
 //! Room is of use only where the balancer sends tablets, which it may not do to every node.
 
 use std::time::Duration;
@@ -33,10 +35,11 @@ const WORST_WAIT_MEMORY: Duration = Duration::from_secs(60);
 const SCOUTS: f64 = 0.04;
 /// A node fails its probe once this share of tablets reaches quicker peers. So the balancer is always left the quicker half.
 const STEERING_SHARE: f64 = 0.45;
-/// A nearly full node refers if this share of tablets finds room. It would soon refuse them, which delays them by seconds.
+/// A nearly full node refers if this share of tablets finds a place, whatever the wait there. It would soon refuse them, which
+/// only adds to that wait.
 const BETTER_THAN_REFUSAL: f64 = 0.1;
-/// What a refusal costs a stock SDK.
-const RETRY_WAIT: Duration = Duration::from_secs(5);
+/// For how long a stock SDK waits after a failure.
+pub const RETRY_WAIT: Duration = Duration::from_secs(5);
 
 /// Why a balancer should send new tablets to other nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +59,7 @@ pub struct Situation<'a> {
     /// The least wait since peers made their reports. A herd would otherwise seem to have come to each node alone.
     pub lasting_wait: Duration,
     pub is_nearly_full: bool,
+    pub is_booked_up: bool,
     pub is_leader: bool,
     pub needs_cores: bool,
     pub peers: &'a [Load],
@@ -68,6 +72,7 @@ pub struct Verdict {
     pub fair_wait: Option<Duration>,
     /// Of the new tablets that would be better off elsewhere, the share to refer.
     pub share: f64,
+    pub includes_reconnects: bool,
     /// The share of the tablets that are waiting which should move.
     pub share_to_move: f64,
     pub no_room: Option<NoRoom>,
@@ -112,17 +117,19 @@ impl Referrals {
         let may_pass_on =
             peers_wait.is_some_and(|wait| wait < REFERRAL_COST || now.peers.len() >= MANY_PEERS);
         let leaves_tablets_to_peers = now.is_leader && !self.needy_for.is_zero() && may_pass_on;
-        let chance_of_room = |wait: Duration| now.share_that_waits_under(2 * wait + REFERRAL_COST);
-        let avoids_refusals = now.is_nearly_full && chance_of_room(RETRY_WAIT) >= BETTER_THAN_REFUSAL;
+        let peers_have_places = now.share_that_waits_under(Duration::MAX) >= BETTER_THAN_REFUSAL;
+        let avoids_refusals = now.is_nearly_full && peers_have_places;
         let is_closed =
             leaves_tablets_to_peers || avoids_refusals || now.is_nearly_full && peers_wait.is_some();
         let is_slower =
             now.share_that_waits_under(now.lasting_wait.saturating_sub(REFERRAL_COST)) >= STEERING_SHARE;
 
         // All are referred once a third find room, which costs three referrals each.
-        let proven_share = (3.0 * chance_of_room(peers_wait.unwrap_or_default())).min(1.0);
+        let chance_of_room = now.share_that_waits_under(2 * peers_wait.unwrap_or_default() + REFERRAL_COST);
+        let proven_share = (3.0 * chance_of_room).min(1.0);
+        let wait_at_room = peers_wait.filter(|&wait| wait < OVERLOADED_WAIT);
         let worth_moving =
-            peers_wait.map_or(Duration::MAX, |wait| wait + REFERRAL_COST + slack.max(WORTH_MOVING));
+            wait_at_room.map_or(Duration::MAX, |wait| wait + REFERRAL_COST + slack.max(WORTH_MOVING));
         let excess = now.lasting_wait.saturating_sub(worth_moving);
         let fair_wait = fair_wait.filter(|_| !self.slower_for.is_zero());
         self.are_on = is_closed || fair_wait.is_some();
@@ -130,10 +137,13 @@ impl Referrals {
             is_closed,
             fair_wait,
             share: if avoids_refusals { 1.0 } else { (SCOUTS + proven_share).min(1.0) },
+            includes_reconnects: is_closed || wait_at_room.is_some(),
             share_to_move: proven_share * excess.div_duration_f64(now.lasting_wait.max(WORTH_MOVING)),
             no_room: match () {
                 () if leaves_tablets_to_peers => Some(NoRoom::Leading),
-                () if avoids_refusals => Some(NoRoom::NearlyFull),
+                () if (now.is_nearly_full || now.is_booked_up) && peers_have_places => {
+                    Some(NoRoom::NearlyFull)
+                }
                 () => is_slower.then_some(NoRoom::Slower),
             },
         }

@@ -70,7 +70,7 @@ impl Download {
         let stage = self.first_stage.after(sent);
         // It keeps the place that its opening had.
         let is_opening = matches!(stage, Stage::Opening | Stage::LargeOpening);
-        let began = if is_opening { stream.info().origin.arrived } else { self.began.into() };
+        let began = if is_opening { stream.info().origin.waits_since } else { self.began.into() };
 
         let waiting = Arc::new(Mutex::new(slot.take()));
         let handed_over = waiting.clone();
