@@ -26,7 +26,6 @@ use crate::connection::http::MAX_HEAD_BYTES;
 use crate::connection::link::{Content, Event, Link};
 use crate::connection::{negotiate, request};
 use crate::downloads::line_size;
-use crate::overload::RETRY_WAIT;
 use crate::pump::notices::Notices;
 use crate::pump::open_stream::OpenStream;
 use crate::pump::{Begun, Pump, SessionOutput};
@@ -142,10 +141,8 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
         shared.guards_soft_clears && negotiate::has_faulty_soft_clear(&request, &origin.user_agent);
     let guard = SoftClearGuard::take_from(&mut request, is_guarded);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
-    let is_reconnect = shared.overload.is_reconnect(&request);
-    if is_reconnect {
-        origin.waits_since = origin.waits_since.checked_sub(RETRY_WAIT).unwrap_or(origin.waits_since);
-    }
+    let last_served = shared.overload.last_served(&request);
+    origin.waits_since = last_served.map_or(origin.waits_since, |at| at.min(origin.waits_since));
     let token_expires = identity.expires;
     let mut registration = shared.registry.register(origin, &identity, &request);
     if admission.is_revoked(shared, identity.key) {
@@ -157,7 +154,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     let applicant = Applicant { identity, request, guard, charge };
     let mut body = Body::new(format, encoding);
     body.effort = shared.downloads.effort(registration.record.origin.is_far);
-    let start = applicant.refer_or_serve(shared, &registration.record, body, is_reconnect).await;
+    let start = applicant.refer_or_serve(shared, &registration.record, body, last_served.is_some()).await;
     let start = start.inspect_err(|refusal| registration.refuse(refusal))?;
     Ok(Box::new(Opened { start, format, encoding, token_expires, registration, admission }))
 }

@@ -42,7 +42,6 @@ pub use self::gate::Gate;
 use self::load::Counts;
 pub use self::load::Load;
 use self::recency::RecentCheckpoints;
-pub use self::referrals::RETRY_WAIT;
 use self::spare_cpu::{CpuUse, SpareCpu};
 use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
@@ -77,9 +76,9 @@ impl Overload {
         self.openings.lock().stage(request)
     }
 
-    /// Whether the tablet has just lost a stream.
-    pub fn is_reconnect(&self, request: &StreamRequest) -> bool {
-        self.recent.read().reach(&request.buckets)
+    /// About when the tablet last had a stream, if it has only just lost one.
+    pub fn last_served(&self, request: &StreamRequest) -> Option<Instant> {
+        self.recent.read().last_served(&request.buckets)
     }
 
     pub fn decisions(&self) -> Decisions {

@@ -4,7 +4,7 @@
 //! from the app's backend. So a node refers freely only to peers that have room. Between nodes that are all past their
 //! capacity, referrals are rationed, and the slowest nodes get the ration.
 //!
-//! A referral also costs a tablet its place in the order. So one that has waited already is referred only to room.
+//! A tablet that has just lost a stream costs little more to serve than to refer. So it is referred only to room.
 //!
 //! Room is of use only where the balancer sends tablets, which it may not do to every node.
 
@@ -38,8 +38,6 @@ const STEERING_SHARE: f64 = 0.45;
 /// A nearly full node refers if this share of tablets finds a place, whatever the wait there. It would soon refuse them, which
 /// only adds to that wait.
 const BETTER_THAN_REFUSAL: f64 = 0.1;
-/// For how long a stock SDK waits after a failure.
-pub const RETRY_WAIT: Duration = Duration::from_secs(5);
 
 /// Why a balancer should send new tablets to other nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -127,9 +125,8 @@ impl Referrals {
         // All are referred once a third find room, which costs three referrals each.
         let chance_of_room = now.share_that_waits_under(2 * peers_wait.unwrap_or_default() + REFERRAL_COST);
         let proven_share = (3.0 * chance_of_room).min(1.0);
-        let wait_at_room = peers_wait.filter(|&wait| wait < OVERLOADED_WAIT);
         let worth_moving =
-            wait_at_room.map_or(Duration::MAX, |wait| wait + REFERRAL_COST + slack.max(WORTH_MOVING));
+            peers_wait.map_or(Duration::MAX, |wait| wait + REFERRAL_COST + slack.max(WORTH_MOVING));
         let excess = now.lasting_wait.saturating_sub(worth_moving);
         let fair_wait = fair_wait.filter(|_| !self.slower_for.is_zero());
         self.are_on = is_closed || fair_wait.is_some();
@@ -137,7 +134,7 @@ impl Referrals {
             is_closed,
             fair_wait,
             share: if avoids_refusals { 1.0 } else { (SCOUTS + proven_share).min(1.0) },
-            includes_reconnects: is_closed || wait_at_room.is_some(),
+            includes_reconnects: is_closed || peers_wait.is_some_and(|wait| wait < OVERLOADED_WAIT),
             share_to_move: proven_share * excess.div_duration_f64(now.lasting_wait.max(WORTH_MOVING)),
             no_room: match () {
                 () if leaves_tablets_to_peers => Some(NoRoom::Leading),

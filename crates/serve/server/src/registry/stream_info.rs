@@ -33,7 +33,7 @@ pub struct Origin {
     pub transport: &'static str,
     pub user_agent: Box<str>,
     pub arrived: Instant,
-    /// When the tablet first tried to connect, as far as can be told. Openings go in this order.
+    /// When its connection began, or when it had the stream that it has just lost. Openings go in this order.
     pub waits_since: Instant,
     /// Whether its round trips are as long as a slow mobile link's.
     pub is_far: bool,
