@@ -98,6 +98,18 @@ async fn a_certificate_is_rotated_on_both_ports_and_a_bad_one_changes_nothing() 
     cluster.node(0).start().unwrap();
     wait_for("the node", async || (shows(&old) == [true; 2]).then_some(())).await.unwrap();
 
+    let in_plain = async |address, path| {
+        let endpoint = format!("http://{address}").parse().unwrap();
+        bucketsync_client::get(&endpoint, path, cluster.admin_token())
+            .await
+            .map_err(|error| error.to_string())
+    };
+    in_plain(admin.address(), "/probes/room").await.unwrap();
+    for path in ["/metrics", "/admin/status", "/status"] {
+        assert_has(&in_plain(admin.address(), path).await.unwrap_err(), "400");
+    }
+    in_plain(cluster.node(0).address(), "/probes/room").await.unwrap_err();
+
     // Half of a renewal: the certificate is new, and its key is not.
     fs::copy(new.join("certificate.pem"), live.join("certificate.pem")).unwrap();
     edit(&cluster, |config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]));

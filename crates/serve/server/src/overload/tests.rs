@@ -131,6 +131,7 @@ fn more_threads_read_only_while_the_disk_is_the_limit() {
         (decisions.download_threads, decisions.short_of)
     };
     assert_eq!(with_runnable_share(1.0), (CORES, Some(Resource::Cpu)));
+    assert_eq!(with_runnable_share(0.9).0, CORES + 1);
     assert_eq!(with_runnable_share(0.1), (CORES + RESERVE_THREADS, Some(Resource::Disk)));
 }
 
@@ -348,9 +349,9 @@ fn crowds_are_held_back_for_long_only_if_they_weigh_on_a_node_at_capacity_and_le
     // A hundred applicants are a second's work.
     assert_eq!(
         [(50, 0, 0.5), (500, 0, 0.5), (500, 900, 0.5), (500, 1900, 0.5)].map(delay),
-        [200, 1250, 750, 200]
+        [200, 1500, 1000, 200]
     );
-    assert_eq!([(500, 0, 0.1), (500, 0, 0.18)].map(delay), [200, 725]);
+    assert_eq!([(500, 0, 0.03), (500, 0, 0.07)].map(delay), [200, 850]);
 }
 
 #[test]
@@ -398,4 +399,51 @@ fn threads_that_wait_for_each_other_on_idle_cores_delay_nothing_until_work_is_la
         |spare| settled(|now| (now.demand.runtime, now.cpu.spare) = (2 * PERIOD, spare)).saves_packets;
     assert_eq!([0.4, 0.3].map(saves_packets), [false, true]);
     assert_eq!(decide((1.0, 0.6, 500)), (100, false));
+}
+
+#[test]
+fn a_node_that_is_full_or_soon_will_be_has_no_room_however_long_tablets_wait_on_its_peers() {
+    let decide = |(is_full, is_booked_up, are_peers_closed): (bool, bool, bool)| {
+        let decisions = settled(|now| {
+            (now.nearly_out_of, now.is_booked_up) = (is_full.then_some(Resource::Connections), is_booked_up);
+            now.peers = vec![Load { wait: Duration::from_secs(60), is_closed: are_peers_closed, ..ROOMY }; 5];
+        });
+        (decisions.no_room, decisions.most_applicants == Some(0) && decisions.referred_share == 1.0)
+    };
+    assert_eq!(
+        [(true, true, false), (false, true, false), (false, false, false), (true, true, true)].map(decide),
+        [(Some(NoRoom::NearlyFull), true), (Some(NoRoom::NearlyFull), false), (None, false), (None, false)]
+    );
+}
+
+#[test]
+fn a_slow_node_refers_reconnects_only_to_peers_that_have_room_but_a_full_one_to_any() {
+    let refers = |(peers_wait, is_full): (u64, bool)| {
+        let decisions = settled(|now| {
+            (now.applicants, now.tablets.sessions) = (50_000, 10);
+            now.nearly_out_of = is_full.then_some(Resource::Connections);
+            now.peers = vec![Load { wait: Duration::from_secs(peers_wait), ..ROOMY }; 5];
+        });
+        assert!(decisions.most_applicants.is_some(), "new tablets are referred");
+        decisions.refers_reconnects
+    };
+    assert_eq!([(0, false), (5, false), (5, true)].map(refers), [true, false, true]);
+}
+
+#[test]
+fn a_starved_node_does_not_blame_a_link_that_has_carried_far_more() {
+    // Megabytes a second for five seconds with no queue, and then as a queue forms.
+    let is_limited = |(before, after, busy): (u64, u64, u32)| {
+        let mut controller = Controller::default();
+        let mut decide = |megabytes: u64, link_delay| {
+            let demand = Demand { runtime: busy * PERIOD, ..Demand::default() };
+            let quiet = Measurements { elapsed: PERIOD, cores: CORES, ..Measurements::default() };
+            let now = Measurements { download_bytes: megabytes * 100_000, link_delay, demand, ..quiet };
+            controller.decide(&now).download_bytes_per_second
+        };
+        (0..50).for_each(|_| _ = decide(before, Duration::ZERO));
+        (0..10).for_each(|_| _ = decide(after, Duration::ZERO));
+        decide(after, 2 * PERIOD).is_some()
+    };
+    assert_eq!([(20, 3, 2), (20, 3, 0), (20, 15, 2), (0, 50, 2)].map(is_limited), [false, true, true, true]);
 }

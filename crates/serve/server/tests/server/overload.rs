@@ -166,3 +166,30 @@ async fn a_download_that_waits_behind_its_own_users_others_gets_keepalives() {
         assert!(tokio::time::timeout(PATIENCE, notice(&mut device)).await.expect("it heard nothing") > 30);
     }
 }
+
+#[tokio::test]
+async fn a_tablet_that_has_just_lost_its_stream_goes_ahead_of_those_that_have_been_away() {
+    let (node, transport) = (node_with_a_full_link().await, Transport::default());
+    node.write("cat", 0..1, 50);
+    let mut lost = node.connect("cat", transport).await;
+    node.assert_catches_up(&mut lost, "cat").await;
+    let mut tablet = lost.tablet;
+    let _big = node.connect("big", transport).await;
+    eventually("the big row is made", || node.server.stats().bytes_unsent > 1 << 20).await;
+
+    let users = Vec::from_iter((0..100).map(|number| format!("away-{number}")));
+    let away = users.iter().map(async |user| {
+        let request = json!({"buckets": [{"name": Node::bucket(user), "after": "0"}]}).to_string();
+        node.open(&token(user), request.as_bytes(), transport).await.unwrap()
+    });
+    let _away = futures::future::join_all(away).await;
+    let connection = node.open(&token("cat"), &tablet.connect(), transport).await.unwrap();
+    eventually("all are queued", || node.server.stats().tablets_waiting == 101).await;
+    *node.cluster.link_delays.lock() = [Duration::ZERO].into();
+    node.assert_catches_up(&mut Device { tablet, connection, transport }, "cat").await;
+
+    let served_at = |user: &str| node.server.connections(user)[0].completed_unix_ms;
+    eventually("all are served", || users.iter().all(|user| served_at(user) > 0)).await;
+    let ahead = users.iter().filter(|user| served_at(user) < served_at("cat")).count();
+    assert!(ahead < 50, "{ahead} were served before it");
+}
