@@ -86,11 +86,7 @@ impl Haproxy {
     pub async fn pass_tls(config: &str, nodes: &[Upstream], connections: usize) -> Result<Self> {
         let config = for_nodes(config, nodes);
         ensure!(config.contains("mode http"), "HAProxy's config must have `mode http` among its defaults");
-        Self::run(
-            &config.replace("mode http", "mode tcp\n    default-server check-ssl verify none"),
-            connections,
-        )
-        .await
+        Self::run(&config.replace("mode http", "mode tcp"), connections).await
     }
 
     async fn run(config: &str, connections: usize) -> Result<Self> {

@@ -93,6 +93,9 @@ struct Round {
     /// HAProxy's config, written like deploy/haproxy.cfg [default: that file]
     #[arg(long, value_name = "FILE")]
     haproxy: Option<PathBuf>,
+    /// Have HAProxy check over TLS, as nodes of 0.5.0 and earlier need
+    #[arg(long)]
+    check_tls: bool,
     /// Slow the nodes down to this many cores' worth. The survivors take these in turn, voters first, and so do the others
     #[arg(long, value_parser = positive, value_delimiter = ',', default_value = "1,1,0.8,0.6", value_name = "CORES")]
     speeds: Vec<f64>,
@@ -188,7 +191,11 @@ impl Round {
         let read = |path: &PathBuf| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
-        self.haproxy.as_ref().map_or(Ok(Haproxy::CONFIG.into()), read)
+        let config = self.haproxy.as_ref().map_or(Ok(Haproxy::CONFIG.into()), read)?;
+        Ok(match self.check_tls {
+            true => config.replace("\ndefaults\n", "\ndefaults\n    default-server check-ssl verify none\n"),
+            false => config,
+        })
     }
 }
 
