@@ -54,7 +54,7 @@ local function observe(now)
 end
 
 local function cut(name)
-  for _, backend in pairs(core.backends) do
+  for _, backend in ipairs({ core.backends[QUICK_BACKEND], core.backends[PATIENT_BACKEND] }) do
     local server = backend.servers[name]
     local streams = server and server:get_stats().scur or 0
     if server then server:check_force_down() end

@@ -208,6 +208,20 @@ async fn haproxy_cuts_no_node_that_answers_either_of_its_checks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn haproxy_leaves_a_silent_nodes_namesake_in_another_backend_alone() {
+    let node = Node::start(options()).await;
+    let mut admins = [AdminPort::start().await, AdminPort::start().await];
+    let upstreams = admins.each_ref().map(|admin| Upstream { address: node.address, admin_port: admin.port });
+    let config = format!("{}\nbackend uploads\n    server a a:8080 no-check\n", Haproxy::CONFIG);
+    let haproxy = Haproxy::pass_tls(&config, &upstreams, 100).await.unwrap();
+
+    admins[0].statuses.send_replace([SILENT; 2]);
+    eventually("the node is down", || haproxy.log().contains("ready/n0 is DOWN")).await;
+    admins[1].answer([200; 2]).await;
+    assert!(!haproxy.log().contains("uploads/n0"), "{}", haproxy.log());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn haproxy_passes_on_a_hang_up_at_once() {
     let node = node_with_rows().await;
     let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
