@@ -12,6 +12,6 @@ stopped tablets for the whole copy, and a migration's own commit is filed before
 The first version also limited queries that were only being removed. The simulation and `a_new_column_does_not_wait_for_a_deploy` rejected that: a deploy can wait for days, and
 says nothing of such a column. So a successor must have a mask on the table, or list its columns under the same name.
 
-**Cost.** Such a query gets harmless new columns only with the new config. A rollback copies the table. MongoDB has no columns to list, and is not covered.
+**Cost.** Such a query gets harmless new columns only with the new config. A rollback copies the table. MongoDB has no columns to list, and was [covered later](bug-a-pending-deploy-leaked-a-new-field.md).
 
 **Test.** `a_config_that_is_being_replaced_sends_no_column_that_its_successor_hides`.

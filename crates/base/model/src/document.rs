@@ -86,6 +86,11 @@ impl<'a> Document<'a> {
         synced.map_while(|(name, tag, contents)| Some((str::from_utf8(name).ok()?, value(tag, contents)?)))
     }
 
+    /// Of its fields. One may come twice.
+    pub fn names(mut self) -> impl Iterator<Item = &'a [u8]> {
+        std::iter::from_fn(move || Some(self.take_field()?.0))
+    }
+
     fn take_field(&mut self) -> Option<(&'a [u8], u8, &'a [u8])> {
         Some((self.take_part()?, *self.0.split_off_first()?, self.take_part()?))
     }

@@ -1,6 +1,6 @@
 //! What tablets must not be given.
 
-use bucketsync_testkit::{Cluster, MySql};
+use bucketsync_testkit::{Cluster, MySql, Source};
 use itertools::Itertools;
 
 use crate::support::{BINARY, Device};
@@ -46,6 +46,38 @@ async fn columns_beside_a_mask_may_shift_but_not_take_its_values_on_mysql() {
     for ((change, expected), id) in changes.into_iter().zip(1..) {
         mysql.sql(&format!("ALTER TABLE jobs {change}; UPDATE jobs SET id = {id}")).unwrap();
         assert_eq!(row(&mut device, &cluster, &id.to_string()).await, expected, "{change}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_name_that_one_shard_gave_to_masked_values_is_left_out_of_anothers_new_table_on_mysql() {
+    let migrated = "(id int PRIMARY KEY, a int, b int)";
+    let replace = format!("CREATE TABLE next {migrated}; RENAME TABLE t_2 TO former, next TO t_2");
+    for (migration, table) in [(format!("CREATE TABLE t_3 {migrated}"), "t_3"), (replace, "t_2")] {
+        let shards = [(); 2].map(|()| MySql::start().unwrap());
+        for (shard, n) in shards.iter().zip(1..) {
+            let table = format!("CREATE TABLE t_{n} (id int PRIMARY KEY, a int, b int, secret int)");
+            shard.sql(&format!("{table}; INSERT INTO t_{n} VALUES ({n}, 1, 2, 999)")).unwrap();
+        }
+        let mut second = shards[1].connection();
+        second["id"] = "second".into();
+        let builder =
+            Cluster::builder(BINARY, &shards[0], &rules(r#"SELECT *, NULL AS secret FROM "t_%" AS jobs"#));
+        let builder =
+            builder.configure(|it| it["replication"]["connections"].as_array_mut().unwrap().push(second));
+        let (cluster, mut device) = (builder.voters(1).start().await.unwrap(), Device::new());
+        assert_eq!(row(&mut device, &cluster, "1").await, "a=1 b=2");
+        shards[0]
+            .sql("ALTER TABLE t_1 DROP a, CHANGE secret a int AFTER id; UPDATE t_1 SET id = 11")
+            .unwrap();
+        assert!(!row(&mut device, &cluster, "11").await.contains("999"));
+        // The other shard has yet to be migrated, so its `a` is still the harmless one.
+        shards[1].sql("ALTER TABLE t_2 MODIFY b bigint; UPDATE t_2 SET id = 12").unwrap();
+        assert_eq!(row(&mut device, &cluster, "12").await, "a=1 b=2");
+        shards[1].sql(&format!("{migration}; INSERT INTO {table} VALUES (3, 999, 2)")).unwrap();
+        let row = row(&mut device, &cluster, "3").await;
+        assert!(!row.contains("999"), "{migration}: {row}");
     }
 }
 
@@ -161,4 +193,27 @@ async fn a_row_that_closely_follows_an_unlogged_change_of_type_is_not_misread_on
         mysql.sql(&format!("{unlogged}; INSERT INTO jobs VALUES ({id}, '{value}')")).unwrap();
         assert_eq!(row(&mut device, &cluster, &id.to_string()).await, format!("a={value}"));
     }
+}
+
+/// The node is given just what the first start of a new cluster is given, which has to follow the collation.
+#[tokio::test]
+#[ignore = "needs MySQL, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_with_no_record_an_empty_disk_forgets_the_matches_of_release_0_5_0() {
+    let mysql = MySql::start().unwrap();
+    let table = "CREATE TABLE jobs (id int PRIMARY KEY, owner varchar(9))";
+    mysql.sql(&format!("{table}; INSERT INTO jobs VALUES (1, 'ada'), (2, 'Ada')")).unwrap();
+    let rules = rules("SELECT * FROM jobs WHERE owner = auth.user_id()");
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).build().unwrap();
+    let (node, mut counts) = (cluster.node(0), Vec::new());
+    for binary in [std::env::var("RELEASE_0_5_0").unwrap(), BINARY.into()] {
+        node.set_binary(binary.into());
+        node.start().unwrap();
+        let mut device = Device::new();
+        row(&mut device, &cluster, "1").await;
+        counts.push(device.rows().len());
+        node.wipe().unwrap();
+    }
+    assert_eq!(counts[0], 1);
+    assert_eq!(counts[1], 1, "known issue: the config follows the collation");
 }

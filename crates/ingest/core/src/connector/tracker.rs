@@ -70,6 +70,9 @@ impl SchemaTracker for StreamTracker {
         let Some(rules) = rules else { return Ok(None) };
         let schema: Arc<SourceSchema> = answer.downcast().map(Arc::from).expect("a connector has answered");
         self.due = writer.now.instant + self.interval;
+        if writer.source().tables.values().any(|it| it.field_names.has_unstored()) {
+            writer.source_mut().tables.iter_mut().for_each(|(_, it)| it.field_names.store());
+        }
         if !self.must_review
             && (&schema.tables, &schema.excluded, &schema.absent)
                 == (&self.schema.tables, &self.schema.excluded, &self.schema.absent)

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use bucketsync_model::Period;
+use bucketsync_model::{Document, Period, Value};
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
 use bucketsync_rules::{GroupMember, MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
@@ -24,7 +24,7 @@ use crate::rows::outputs::{Output, Outputs};
 use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::{Binding, Rules};
 use crate::schema::UNQUALIFIED;
-use crate::table::{RecordOrder, SyncedTable};
+use crate::table::{NotedFields, RecordOrder, SyncedTable};
 
 const MAX_VALUE_BYTES: usize = 15 << 20;
 const MAX_KEPT_BYTES: usize = 16 << 20;
@@ -63,6 +63,7 @@ pub struct Layout {
     /// Whether rules read only columns that are [streamed exactly](RowDecoder::is_streamed_exactly).
     pub is_streamed_exactly: bool,
     has_documents: bool,
+    field_names: NotedFields,
     /// Whether an update can arrive without a value that we need.
     keeps_values: bool,
     keeps_every_value: bool,
@@ -195,6 +196,7 @@ impl Layout {
             decoder,
             is_streamed_exactly,
             has_documents: description.has_documents,
+            field_names: tracked.field_names.noted(),
             keeps_values: matches!(description.identity, RowIdentity::Key(_)),
             keeps_every_value: tracked.keeps_every_value,
             bindings,
@@ -440,6 +442,12 @@ impl Layout {
             Ok(row) => (row, unknown, Ok(())),
             Err(why) => (decode(None)?, &last[..], Err(why)),
         };
+        if self.has_documents
+            && table.stars_fields()
+            && let Some(Value::Blob(document)) = row.last()
+        {
+            self.field_names.note(Document(document).names());
+        }
         let (mut outcome, mut in_doubt) = (Ok(()), None);
         let awaits_values = fields.missing.iter().any(|&index| table.reads()[index]);
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {

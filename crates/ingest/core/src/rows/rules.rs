@@ -486,6 +486,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
                 .sorted_by_key(|&it| table.decoder.as_ref().map(|of| of.place_in_key(it)))
                 .collect(),
             id_columns: Vec::new(),
+            starred_fields: None,
             has_synced_keys: false,
             named_by: match nth {
                 _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,
@@ -498,7 +499,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
 }
 
 /// The [`views`], with what `*` makes of each column. A `reader` that a pending config replaces may get fewer.
-fn views_for<'t>(table: &'t Table, evolution: &Evolution, reader: Option<DefinitionId>) -> Vec<View<'t>> {
+fn views_for<'t>(table: &'t Table, evolution: &'t Evolution, reader: Option<DefinitionId>) -> Vec<View<'t>> {
     let views = views(table, |name| match reader {
         Some(reader) if evolution.keeps_back(reader, name) => Star::Never,
         _ if evolution.sparse_columns.contains(name) => Star::UnlessNull,
@@ -506,6 +507,7 @@ fn views_for<'t>(table: &'t Table, evolution: &Evolution, reader: Option<Definit
     });
     let views = views.into_iter().zip(table.names()).map(|(view, name)| View {
         has_synced_keys: evolution.has_synced_keys,
+        starred_fields: reader.and_then(|it| evolution.outgoing_star(it)),
         id_columns: evolution.id_rule(name).map_or(Vec::new(), |it| it.indexes_in(table)),
         ..view
     });

@@ -127,10 +127,15 @@ impl Evolution {
         self.renames.iter().filter_map(renamed).collect()
     }
 
+    /// All that a reader's `*` gives, if a pending config limits it.
+    pub fn outgoing_star(&self, reader: DefinitionId) -> Option<&BTreeSet<String>> {
+        self.outgoing_stars.iter().find(|it| it.0 == reader).map(|(_, given)| given)
+    }
+
     /// Whether a pending config keeps this column from a reader's `*`.
     pub fn keeps_back(&self, reader: DefinitionId, column: &str) -> bool {
-        let mut limits = self.outgoing_stars.iter().filter(|it| it.0 == reader);
-        limits.any(|(_, given)| !given.contains(column) && !given.contains(self.kept_name(column)))
+        self.outgoing_star(reader)
+            .is_some_and(|it| !it.contains(column) && !it.contains(self.kept_name(column)))
     }
 
     /// The name under which a column's large values are kept. It outlasts a rename that is followed.

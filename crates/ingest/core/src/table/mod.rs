@@ -2,6 +2,7 @@
 
 mod description;
 mod evolution;
+mod field_names;
 mod id_rule;
 mod readers;
 mod record_order;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
+pub use self::field_names::{FieldNames, NotedFields};
 pub use self::id_rule::{IdRule, has_column};
 pub use self::readers::Readers;
 pub use self::record_order::RecordOrder;
@@ -49,6 +51,9 @@ pub struct SyncedTable {
     pub readers: Readers,
     #[serde(default, skip_serializing_if = "is_default")]
     pub evolution: Evolution,
+    /// Kept while a query has `*` on its documents.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub field_names: FieldNames,
     /// While this is set, no copy of the table starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changeover: Option<Changeover>,
@@ -139,6 +144,7 @@ impl SyncedTable {
             record_order: RecordOrder::Key,
             readers: Readers::default(),
             evolution: Evolution::default(),
+            field_names: FieldNames::default(),
             changeover: None,
             presumed_key: None,
             deferral: None,
@@ -203,6 +209,7 @@ impl SyncedTable {
     /// These heaps have been compared with a snapshot, and are right as of the stream's position. Any that the table has
     /// gained meanwhile are still to do.
     pub fn copied(&mut self, read: &BTreeSet<ObjectId>) {
+        self.field_names.store();
         let Some(need) = self.need.take() else { return };
         let all = || self.description.iter().flat_map(|table| &table.parts).copied().collect();
         let left = &need.heaps.clone().unwrap_or_else(all) - read;

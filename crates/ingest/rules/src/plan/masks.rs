@@ -98,6 +98,18 @@ impl Definition {
         })
     }
 
+    /// The table of each query that syncs rows, with the columns that the query names and sends as they are.
+    pub fn listed_columns(&self) -> impl Iterator<Item = (&TablePattern, BTreeSet<&str>)> {
+        self.selections.iter().filter_map(|Selection { table, shape, .. }| {
+            let Shape::Object { members, .. } = shape else { return None };
+            let plain = members.iter().filter_map(|member| match member {
+                Member::Named(_, Expr::Leaf(Field::Column(name))) => Some(name.as_str()),
+                _ => None,
+            });
+            Some((table, plain.collect()))
+        })
+    }
+
     pub fn masks(&self) -> impl Iterator<Item = Mask<'_>> {
         self.selections.iter().filter(|it| !it.table.tag.is_foreign).flat_map(
             |Selection { table, shape, .. }| {

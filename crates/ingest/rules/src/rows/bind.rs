@@ -76,6 +76,7 @@ impl Plan {
                         key: &view.key,
                         sorted_key: if view.sorted_key.is_empty() { &view.key } else { &view.sorted_key },
                         id_columns: &view.id_columns,
+                        starred_fields: view.starred_fields,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
                         tester: Tester::new(&view.types, self),
@@ -132,6 +133,7 @@ pub(super) struct Binder<'a> {
     key: &'a [usize],
     pub sorted_key: &'a [usize],
     id_columns: &'a [usize],
+    pub starred_fields: Option<&'a std::collections::BTreeSet<String>>,
     stars: Vec<Star>,
     pub tester: Tester<'a>,
     /// False if the query's pattern only seems to name the table.

@@ -79,6 +79,7 @@ impl Binder<'_> {
         let (mut values, mut skips_private) = (IndexMap::<&str, Bound>::new(), None);
         // The review refuses such a query, and has a stored one held.
         let has_mask = self.selection.masks_beside_star().next().is_some();
+        let only = self.starred_fields;
         for member in members {
             let is_classic = match member {
                 Member::Named(name, value) => {
@@ -93,6 +94,7 @@ impl Binder<'_> {
             for (name, value) in values
                 .iter_mut()
                 .filter(|(name, _)| if is_classic { !name.starts_with('_') } else { **name != "id" })
+                .filter(|(name, _)| only.is_none_or(|it| it.contains(**name)))
             {
                 let [has, field] = [F::HasField, F::Field].map(|it| self.document_field(it, name));
                 let named = Some(std::mem::replace(&mut value.expr, Expr::NULL));
@@ -113,6 +115,7 @@ impl Binder<'_> {
             document: Bound { expr: self.read(column), text: "*".into(), in_loop: None },
             named: values.keys().map(|name| name.to_string()).collect(),
             skips_private,
+            only: only.cloned(),
         });
         let key = Field::Column("_id".into()).to_string();
         let is_starred = skips_private == Some(false) && !values.contains_key("_id");

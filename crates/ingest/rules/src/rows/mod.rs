@@ -99,6 +99,8 @@ pub struct View<'a> {
     pub sorted_key: Vec<usize>,
     /// If there are any, `*` makes the rows' ids of these columns, in this order, and leaves out a column `id`.
     pub id_columns: Vec<usize>,
+    /// If set, `*` gives no other field of a document.
+    pub starred_fields: Option<&'a BTreeSet<String>>,
     pub named_by: NamedBy,
     /// Whether a request also finds an infinite time by the text that tablets get for it, as under release 0.3.
     pub has_synced_keys: bool,
@@ -218,6 +220,8 @@ struct OtherFields {
     named: Vec<String>,
     /// Whether it leaves out names that start with `_`.
     skips_private: bool,
+    /// As [`View::starred_fields`].
+    only: Option<BTreeSet<String>>,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -288,6 +292,11 @@ impl BoundTable {
             _ => None,
         };
         self.objects.iter().map(move |object| object.members.iter().filter_map(plain).collect())
+    }
+
+    /// Whether a query has `*` on documents.
+    pub fn stars_fields(&self) -> bool {
+        self.objects.iter().any(|it| it.others.is_some())
     }
 
     /// The column that names a row's tenant, if a definition [by tenant](crate::Definition::is_by_tenant) reads the table.

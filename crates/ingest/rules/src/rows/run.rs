@@ -436,11 +436,12 @@ impl Object {
                 push_column(text, &value);
             }
         }
-        if let Some(OtherFields { document, named, skips_private }) = &self.others
+        if let Some(OtherFields { document, named, skips_private, only }) = &self.others
             && let Value::Blob(bytes) = document.eval(row)?
         {
             for (name, value) in Document(&bytes).fields() {
-                let is_private = *skips_private && name.starts_with('_');
+                let is_private = *skips_private && name.starts_with('_')
+                    || only.as_ref().is_some_and(|it| !it.contains(name));
                 if !is_private && !matches!(value, Value::Blob(_)) && !named.iter().any(|it| it == name) {
                     text.push_str(if text.len() > data_start + 1 { "," } else { "" });
                     push_string(text, name);

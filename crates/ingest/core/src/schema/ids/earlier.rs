@@ -28,7 +28,9 @@ pub(super) fn check(tables: &mut Tables, rules: &Rules) -> Vec<TableId> {
             tracked.require(CopyReason::Repair, "an earlier release had other names for its groups");
             checked.push(id);
         } else if rules.bind_each(table, &tracked.evolution).any(|(target, bound)| {
-            bound.computes()
+            // No release up to 0.5.0 has kept the names of the fields.
+            bound.stars_fields()
+                || bound.computes()
                 || bound.may_name_rows_otherwise(is_sure, has_numbers_as_key)
                 || target.is_by_tenant && is_partition
         }) {

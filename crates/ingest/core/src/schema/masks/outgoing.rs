@@ -2,6 +2,8 @@
 //!
 //! A mask is often deployed just before the migration that brings its column. The active config serves until the copy has ended, and
 //! would send that column meanwhile. If the deploy is called off, the table is copied for the columns that were kept back.
+//!
+//! The columns of documents are the [fields that they have had](crate::table::FieldNames).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,9 +26,12 @@ impl Given {
         let (outgoing, mut given) = (Outgoing::of(rules), BTreeMap::<_, BTreeSet<_>>::new());
         for (_, table) in tables.with_parked() {
             for reader in outgoing.readers(table) {
-                let known = table.evolution.outgoing_stars.iter().find(|it| it.0 == reader);
-                let described = || table.description.as_deref().map(|it| names(it).collect());
-                let Some(columns) = known.map(|it| it.1.clone()).or_else(described) else { continue };
+                let described = || {
+                    table.description.as_deref().map(|it| names(it).chain(table.field_names.all()).collect())
+                };
+                let Some(columns) = table.evolution.outgoing_star(reader).cloned().or_else(described) else {
+                    continue;
+                };
                 for name in [table.name.clone(), table.root().clone()]
                     .into_iter()
                     .chain(outgoing.wildcards(reader, table))
@@ -45,18 +50,27 @@ impl Given {
             let description = table.description.as_deref()?;
             let limits = Vec::from_iter(outgoing.readers(table).map(|reader| {
                 let given = table.names().find_map(|name| self.0.get(&(reader, name.clone())));
-                (
-                    reader,
-                    given.cloned().unwrap_or_else(|| self.for_new_table(reader, table, &outgoing, rules)),
-                )
+                let mut given =
+                    given.cloned().unwrap_or_else(|| self.for_new_table(reader, table, &outgoing, rules));
+                if description.has_documents {
+                    given.extend(
+                        outgoing.sent_by_successors(table).into_iter().chain(["id", "_id"]).map(Into::into),
+                    );
+                }
+                (reader, given)
             }));
             if limits == table.evolution.outgoing_stars {
                 return None;
             }
             let (before, columns) = (table.evolution.clone(), Vec::from_iter(names(description)));
+            let has_documents = description.has_documents;
             table.evolution.outgoing_stars = limits;
-            let differs =
-                |id| columns.iter().any(|it| before.keeps_back(id, it) != table.evolution.keeps_back(id, it));
+            let now = &table.evolution;
+            let differs = |id| match has_documents {
+                // An earlier leader may have kept back a field whose name it had yet to store.
+                true => before.outgoing_star(id).is_some_and(|it| Some(it) != now.outgoing_star(id)),
+                false => columns.iter().any(|it| before.keeps_back(id, it) != now.keeps_back(id, it)),
+            };
             Some(rules.readers(table.names()).filter(|it| differs(it.id)).collect())
         })
     }
@@ -110,6 +124,13 @@ impl<'r> Outgoing<'r> {
             replaced: all.filter(|(_, it)| !next.contains(&it.fingerprint)).collect(),
             successors: pending.definitions().iter().filter(|it| !served.contains(&it.fingerprint)).collect(),
         }
+    }
+
+    /// The names that every new query on a table lists, and sends as they are.
+    fn sent_by_successors(&self, table: &SyncedTable) -> BTreeSet<&'r str> {
+        let all = self.successors.iter().flat_map(|it| it.listed_columns());
+        let own = all.filter(|(read, _)| table.names().any(|it| read.matches(&it.schema, &it.name)));
+        own.map(|it| it.1).reduce(|a, b| &a & &b).unwrap_or_default()
     }
 
     /// Those through which a reader gets a table.

@@ -37,6 +37,9 @@ pub struct Pin {
     /// The columns that have been kept from `*`, with the masked one if there has been such a column.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     withheld: BTreeSet<String>,
+    /// Those of `names` that have left their columns in another source. They count until a table here may have had the same migration.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lost_elsewhere: BTreeSet<String>,
 }
 
 impl Pin {
@@ -50,12 +53,15 @@ impl Pin {
             parts: BTreeSet::new(),
             later_names: BTreeSet::new(),
             withheld: BTreeSet::new(),
+            lost_elsewhere: BTreeSet::new(),
         }
     }
 
     /// The same for a source that has seen none of its tables.
     pub(super) fn by_names(&self) -> Self {
-        Self { database: (0, 0), seen: Vec::new(), parts: BTreeSet::new(), ..self.clone() }
+        let (seen, parts, lost_elsewhere) = Default::default();
+        let names = &self.names - &self.lost_elsewhere;
+        Self { names, database: (0, 0), seen, parts, lost_elsewhere, ..self.clone() }
     }
 
     /// Leaves out what another source's pin has, as well.
@@ -66,10 +72,12 @@ impl Pin {
 
     /// A name that has left its column in another source may be on the masked values of a table that this one has yet to see.
     pub(super) fn forget_names_like(&mut self, other: &Self, has_shifting_numbers: bool) {
+        let had = other.seen.iter().flat_map(|(numbers, _)| numbers.keys());
+        let lost = had.filter(|it| self.names.contains(*it) && !other.names.contains(*it)).cloned().collect();
         // There the names count for the tables that have been seen too, which have their own migration to come.
-        if !has_shifting_numbers || self.seen.is_empty() {
-            let had = other.seen.iter().flat_map(|(numbers, _)| numbers.keys());
-            had.filter(|it| !other.names.contains(*it)).for_each(|it| _ = self.names.remove(it));
+        match has_shifting_numbers && !self.seen.is_empty() {
+            true => self.lost_elsewhere.extend(lost),
+            false => self.forget_names(&lost),
         }
     }
 
@@ -133,6 +141,11 @@ impl Pin {
             self.names =
                 self.names.iter().filter(|it| self.is_same_column(it, numbers, table)).cloned().collect();
         }
+        let may_be_migrated =
+            |table: &&&Table| !seen.contains_key(&table.id) || table.number_of(&self.mask.name).is_none();
+        let doubted = tables.iter().filter(may_be_migrated).flat_map(|it| super::names(it));
+        let doubted = doubted.filter(|it| self.lost_elsewhere.contains(it)).collect();
+        self.forget_names(&doubted);
         for table in tables {
             let named = table.numbered_columns().filter(|(name, _)| self.names.contains(*name));
             seen.entry(table.id).or_insert_with(|| named.map(|(name, it)| (name.into(), it)).collect());
@@ -211,6 +224,7 @@ impl Pin {
         self.suspects.extend(other.suspects.iter().cloned());
         self.later_names.extend(other.later_names.iter().cloned());
         self.withheld.extend(other.withheld.iter().cloned());
+        self.lost_elsewhere.extend(other.lost_elsewhere.iter().cloned());
         if self.database == other.database {
             let mut seen = self.by_table();
             for (oid, theirs) in other.by_table() {
