@@ -6,7 +6,7 @@
 
 **A wrong first fix** paired the names that had gone with the new ones, in the index's order. A tester showed that chained renames then swapped rows' ids, and that a new key passed for a renamed one. Now a renamed column must keep its kind of type and its place, and several must also keep their order in the index. Anything else is held.
 
-**What is left.** A new column of the same type in a dropped key's place passes for a rename, and a swap of two key columns' names passes for a move. The binlog's DDL would tell, but a description can be ahead of the stream.
+**What is left.** A new column of the same type in a dropped key's place passes for a rename, and a swap of two key columns' names passes for a move. The binlog's DDL [now tells](bug-mysql-key-swap-changed-the-ids.md).
 
 **Tests.** MySQL's `keys::`.
 

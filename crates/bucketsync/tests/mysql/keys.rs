@@ -52,6 +52,71 @@ async fn ids_outlast_one_statement_that_renames_and_moves_the_keys_columns_on_my
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
+async fn ids_outlast_a_swap_of_the_keys_names_on_mysql() {
+    let migrations = [
+        "ALTER TABLE jobs RENAME COLUMN org TO n, RENAME COLUMN N TO org",
+        "ALTER TABLE jobs RENAME COLUMN org TO x; ALTER TABLE jobs RENAME COLUMN n TO org; ALTER TABLE jobs RENAME COLUMN x TO n",
+        // The catalog stays as it was.
+        "ALTER TABLE jobs CHANGE n org int NOT NULL FIRST, CHANGE org n int NOT NULL AFTER org, DROP PRIMARY KEY, ADD PRIMARY KEY (org, n)",
+        // The catalog is as after a swap.
+        "ALTER TABLE jobs MODIFY n int NOT NULL FIRST, DROP PRIMARY KEY, ADD PRIMARY KEY (n, org)",
+        "ALTER TABLE jobs RENAME COLUMN org TO p, RENAME COLUMN n TO q, DROP PRIMARY KEY, ADD PRIMARY KEY (p, q)",
+    ];
+    assert_keeps_ids("PRIMARY KEY (org, n)", &migrations).await;
+}
+
+/// The catalog is then just as after `MODIFY n … FIRST` and a key in the new order, which must keep the ids by their names.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_unlogged_swap_of_the_keys_names_changes_the_ids_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE jobs (org int, n int, step int, PRIMARY KEY (org, n)); INSERT INTO jobs VALUES (1, 2, 0)").unwrap();
+    let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
+    let swap = "ALTER TABLE jobs RENAME COLUMN org TO n, RENAME COLUMN n TO org";
+    mysql
+        .sql(&format!("SET sql_log_bin = 0; {swap}; SET sql_log_bin = 1; UPDATE jobs SET step = 1"))
+        .unwrap();
+    let mut device = Device::new();
+    while !device.rows().values().any(|it| it["step"] == "1") {
+        device.next_checkpoint(&cluster).await;
+    }
+    assert!(device.rows().contains_key("[1,2]"), "known issue: {:?}", device.rows());
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_new_column_in_the_place_of_the_key_holds_its_readers_on_mysql() {
+    let in_steps = "ALTER TABLE jobs ADD m int AFTER n; UPDATE jobs SET m = 1; ALTER TABLE jobs DROP COLUMN n, ADD PRIMARY KEY (m)";
+    let at_once = "ALTER TABLE jobs DROP n, ADD m int AUTO_INCREMENT PRIMARY KEY FIRST";
+    for (migration, is_running) in [(at_once, true), (at_once, false), (in_steps, false)] {
+        let mysql = MySql::start().unwrap();
+        mysql.sql("CREATE TABLE jobs (n int PRIMARY KEY, step int); INSERT INTO jobs VALUES (2, 0)").unwrap();
+        let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
+        let mut device = Device::new();
+        device.next_checkpoint(&cluster).await;
+        if !is_running {
+            cluster.node(0).stop().await.unwrap();
+        }
+        mysql.sql(migration).unwrap();
+        if !is_running {
+            cluster.node(0).start().unwrap();
+        }
+        await_problem(&cluster, "which is not the key of").await;
+        device.assert_keeps_its_rows(&cluster).await;
+
+        mysql.sql("UPDATE jobs SET m = 2, step = 1; ALTER TABLE jobs RENAME COLUMN m TO n").unwrap();
+        let follow = async {
+            while device.rows()["2"]["step"] != "1" {
+                device.next_checkpoint(&cluster).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), follow).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 async fn ids_outlast_another_unique_index_on_mysql() {
     let migrations = [
         "ALTER TABLE jobs ADD UNIQUE a_code (code)",
@@ -74,7 +139,7 @@ async fn a_key_that_may_be_of_other_columns_holds_its_readers_on_mysql() {
         let table = format!("CREATE TABLE jobs (org int, n int, step int, PRIMARY KEY ({key}))");
         mysql.sql(&format!("{table}; INSERT INTO jobs VALUES (1, 2, 0)")).unwrap();
         let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
-        mysql.sql(&format!("ALTER TABLE jobs {migration}")).unwrap();
+        mysql.sql(&format!("SET sql_log_bin = 0; ALTER TABLE jobs {migration}")).unwrap();
         await_problem(&cluster, "which is not the key of").await;
     }
 }

@@ -114,11 +114,11 @@ pub enum Event {
     /// Ingest describes the tables again before it goes on. One that has come, gone or got another id or revision is copied,
     /// or has its rows removed. The description may be of a later time, so DDL that changes rows needs a `Recopy` too.
     SchemaChanged,
-    /// Columns of this table have lost or gained these names, in any case of letters. A source whose columns have no lasting
-    /// numbers sends it before the `SchemaChanged`, since renames can leave a description as it was.
+    /// One statement has given these columns of a table these names, or has dropped them. Names come in any case of letters. A source
+    /// whose columns have no lasting numbers sends it before the `Recopy` and the `SchemaChanged`, since its descriptions cannot show that.
     ColumnsRenamed {
         table: TableName,
-        names: Vec<String>,
+        names: Vec<(String, Option<String>)>,
     },
     /// From [`emit_marker`](crate::ControlStore::emit_marker), perhaps another leader's. Outside a transaction it has no
     /// position, and `time` moves the clock of the rules as a commit does.

@@ -18,6 +18,7 @@ use crate::recorder::assume_loss;
 use crate::rows::layout::Layout;
 use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
+use crate::schema::ids::trace_key;
 use crate::schema::{Judge, SchemaState, SourceSchema};
 use crate::stop::Result;
 use crate::table::{CopyReason, Description, Evolution, SyncedTable};
@@ -99,9 +100,15 @@ impl SchemaTracker for StreamTracker {
 
     fn declare(&mut self, writer: &mut SourceWriter, _: &mut Copies, event: &Event, _: bool) -> Declared {
         if let Event::ColumnsRenamed { table, names } = event {
+            let moved = Vec::from_iter(
+                names.iter().filter_map(|(old, new)| Some([old.clone(), new.clone()?])).flatten(),
+            );
             for table in std::iter::once(table).chain(&self.default_schema.alias_of(table)) {
-                writer.source_mut().schema.masks.note_renames(table, names);
+                writer.source_mut().schema.masks.note_renames(table, &moved);
             }
+            let statement = writer.progress().last_commit.map(|it| it.position);
+            let tables = writer.source_mut().tables.iter_mut().filter(|(_, it)| it.name == *table);
+            tables.for_each(|(_, it)| trace_key(it, statement, names));
         }
         let Event::Declare { table, name, revision } = event else { return Declared::Nothing };
         if self.declared.get(table).is_some_and(|it| (&it.0, &it.1) == (name, revision)) {

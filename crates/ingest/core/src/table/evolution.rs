@@ -6,7 +6,7 @@ use bucketsync_rules::{Renamed, StarLimit};
 use bucketsync_source_api::{ObjectId, Position, Table, TableName};
 use serde::{Deserialize, Serialize};
 
-use super::IdRule;
+use super::{IdRule, KeyTrace};
 use crate::index::record::DefinitionId;
 
 /// What a table's past DDL still means for reading it. Each position in it is one at which the catalog was read: a
@@ -35,6 +35,9 @@ pub struct Evolution {
     /// How `*` makes its rows' ids, for each name under which a query leaves that to `*`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub id_rules: Vec<(TableName, IdRule)>,
+    /// It counts only until the table has been copied after the DDL.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_trace: Option<KeyTrace>,
     /// Whether it has come, or got other types, and the active config is not fitted to that yet.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub awaits_fit: bool,

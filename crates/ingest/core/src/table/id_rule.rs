@@ -1,12 +1,24 @@
 //! How `*` makes the ids of a table's rows.
 
-use bucketsync_source_api::{ColumnType, Table, TableName};
+use bucketsync_source_api::{ColumnType, Position, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 /// The columns that an id is made of, in order: `id` alone, or those of the table's key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IdRule(pub Vec<String>);
+
+/// What the stream has shown of the columns of a table's rules, in a source whose columns have no lasting numbers. The table's
+/// description may be ahead of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyTrace {
+    /// Each rule as it was before the DDL, with the name that each of its columns has since, unless that column is dropped.
+    pub rules: Vec<(TableName, IdRule, Vec<Option<String>>)>,
+    /// The last statement that it covers, which a new leader may read again.
+    pub through: Option<Position>,
+    /// Whether a statement has renamed or dropped one of those columns.
+    pub has_moved: bool,
+}
 
 impl IdRule {
     pub fn column() -> Self {

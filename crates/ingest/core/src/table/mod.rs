@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
 pub use self::field_names::{FieldNames, NotedFields};
-pub use self::id_rule::{IdRule, has_column};
+pub use self::id_rule::{IdRule, KeyTrace, has_column};
 pub use self::readers::Readers;
 pub use self::record_order::RecordOrder;
 

@@ -9,4 +9,4 @@ mod statement;
 pub use self::dump::{Dump, Item, Offset};
 pub use self::event::{Event, Start};
 pub use self::rows::{Cell, Change, RowsEvent, TableMap};
-pub use self::statement::{Name, Statement};
+pub use self::statement::{ColumnNames, Name, Statement};

@@ -6,6 +6,9 @@ use std::iter::Peekable;
 /// A database and a table, as they were spelled.
 pub type Name = (String, String);
 
+/// Each column's former name, and its new one unless it is dropped.
+pub type ColumnNames = Vec<(String, Option<String>)>;
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Statement {
     Begin,
@@ -26,14 +29,14 @@ pub enum Statement {
     Drops(Vec<Name>),
     /// The same, in a session that is set up as a dump sets it.
     DropsToLoad(Vec<Name>),
-    /// Each table gets the second name, in this order. The first may have changed too, and its columns have lost or gained these names.
-    Renames(Vec<[Name; 2]>, Vec<String>),
+    /// Each table gets the second name, in this order. The first may have changed too, and so may the names of its columns.
+    Renames(Vec<[Name; 2]>, ColumnNames),
     /// Each is emptied, and keeps its definition.
     Truncate(Name),
     /// Their rows or definitions may be anything now.
     Changes(Vec<Name>),
-    /// The same, and columns of the first have lost or gained these names.
-    RenamesColumns(Vec<Name>, Vec<String>),
+    /// The same, and columns of the first are renamed or dropped.
+    RenamesColumns(Vec<Name>, ColumnNames),
     DropDatabase(String),
     /// The rows of any table may be anything now, but no definition has changed.
     Writes,
@@ -204,13 +207,18 @@ impl Parser<'_> {
             } else if self.eat("DROP") {
                 let is_index = self.eat("INDEX KEY");
                 indexes.extend(is_index.then(|| self.identifier()).flatten());
-                is_index || self.eat("CHECK")
+                let is_harmless = is_index || self.eat("CHECK");
+                if !is_harmless && !self.eat("PRIMARY FOREIGN CONSTRAINT PARTITION") {
+                    self.eat("COLUMN");
+                    columns.push((self.identifier()?, None));
+                }
+                is_harmless
             } else if self.eat("RENAME") {
                 let is_index = self.eat("INDEX KEY");
                 if is_index {
                     indexes.push(self.identifier()?);
                 } else if self.eat("COLUMN") {
-                    columns.extend(self.column_names().into_iter().flatten());
+                    columns.extend(self.column_names());
                 } else {
                     self.eat("TO AS");
                     self.eat_sign('=');
@@ -219,7 +227,7 @@ impl Parser<'_> {
                 is_index
             } else if self.eat("CHANGE") {
                 self.eat("COLUMN");
-                columns.extend(self.column_names().into_iter().flatten());
+                columns.extend(self.column_names());
                 false
             } else {
                 self.eat(HARMLESS_OPTIONS)
@@ -244,11 +252,11 @@ impl Parser<'_> {
     }
 
     /// A column's old and new name, unless they are one.
-    fn column_names(&mut self) -> Option<[String; 2]> {
+    fn column_names(&mut self) -> Option<(String, Option<String>)> {
         let old = self.identifier()?;
         self.eat("TO");
         let new = self.identifier().filter(|new| new.to_lowercase() != old.to_lowercase())?;
-        Some([old, new])
+        Some((old, Some(new)))
     }
 }
 
@@ -349,7 +357,9 @@ mod tests {
             ("# note\nCREATE TABLE IF NOT EXISTS a LIKE b", "app.a"),
         ] {
             let names = match parse(sql) {
-                Statement::Changes(names) | Statement::Drops(names) => names,
+                Statement::Changes(names) | Statement::Drops(names) | Statement::RenamesColumns(names, _) => {
+                    names
+                }
                 Statement::Renames(pairs, _) => pairs.concat(),
                 Statement::CreatesIfAbsent(name) => vec![name],
                 other => panic!("{sql}: {other:?}"),
@@ -360,14 +370,17 @@ mod tests {
     }
 
     #[test]
-    fn a_column_gets_a_new_name_in_two_ways() {
+    fn a_column_loses_its_name_in_three_ways() {
         assert_eq!(
             parse(
-                "ALTER TABLE a RENAME COLUMN x TO y, CHANGE COLUMN p `to` decimal(9, 2), CHANGE q r int FIRST"
+                "ALTER TABLE a RENAME COLUMN x TO y, CHANGE COLUMN p `to` decimal(9, 2), CHANGE q r int FIRST, \
+                 DROP PRIMARY KEY, DROP FOREIGN KEY f, DROP `primary`, DROP COLUMN s"
             ),
             Statement::RenamesColumns(
                 vec![("app".into(), "a".into())],
-                ["x", "y", "p", "to", "q", "r"].map(Into::into).into()
+                [("x", Some("y")), ("p", Some("to")), ("q", Some("r")), ("primary", None), ("s", None)]
+                    .map(|(old, new)| (old.into(), new.map(Into::into)))
+                    .into()
             )
         );
     }

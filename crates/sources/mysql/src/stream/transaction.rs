@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::cascades::Effects;
 use super::reader::Reader;
 use super::rows::Layout;
-use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
+use crate::binlog::{Change, ColumnNames, Event, Name, Offset, RowsEvent, Statement, TableMap};
 use crate::catalog::{RECORD_TABLE, folded};
 use crate::departures::Departures;
 use crate::{Error, Result};
@@ -344,9 +344,12 @@ impl Reader {
         dropped.map_or(Ok(()), |sign| Err(Error::Reloaded(sign)))
     }
 
-    fn rename_columns(&mut self, tables: Vec<Name>, names: Vec<String>) -> Vec<TableName> {
+    fn rename_columns(&mut self, tables: Vec<Name>, names: ColumnNames) -> Vec<TableName> {
         let tables = self.tables.names(tables);
-        for table in tables.iter().filter(|_| !names.is_empty()) {
+        // A drop moves no values, so it matters only in a table that is read.
+        let matters =
+            |table: &&TableName| names.iter().any(|it| it.1.is_some() || self.tables.wanted.contains(table));
+        for table in tables.iter().filter(matters).collect_vec() {
             self.output.push(Out::ColumnsRenamed { table: table.clone(), names: names.clone() });
         }
         tables

@@ -1,29 +1,86 @@
 //! A column of the key keeps its place in the ids under a new name.
 //!
-//! Postgres numbers its columns for good. MySQL's catalog cannot show that a column is the one that had another name, so there a rename is
-//! followed only on all the evidence that there is. Otherwise the rule keeps a name that has gone, and its readers are held.
+//! Postgres numbers its columns for good. MySQL's catalog cannot show that a column is the one that had another name, so there the logged
+//! DDL decides. Where the log shows nothing, a rename is followed only on all the evidence that the catalog has. Otherwise the rule keeps a
+//! name that has gone, and its readers are held.
 
 use std::collections::BTreeSet;
 
-use bucketsync_source_api::{Column, ColumnType, Table};
+use bucketsync_source_api::{Column, ColumnType, Position, Table};
 use itertools::Itertools;
 
-use crate::table::{IdRule, SyncedTable};
+use crate::table::{CopyReason, Evolution, IdRule, KeyTrace, SyncedTable};
+
+/// Takes note of a statement that has renamed or dropped columns. The table is then copied, and so is held until the stream has
+/// passed its description.
+pub fn trace_key(tracked: &mut SyncedTable, statement: Option<Position>, names: &[(String, Option<String>)]) {
+    if tracked.evolution.id_rules.iter().all(|it| it.1.is_column()) {
+        return;
+    }
+    end_trace(tracked);
+    let trace = begin_trace(&mut tracked.evolution);
+    if std::mem::replace(&mut trace.through, statement) == statement {
+        return;
+    }
+    for column in trace.rules.iter_mut().flat_map(|it| &mut it.2) {
+        if let Some((_, new)) =
+            names.iter().find(|(old, _)| column.as_ref().is_some_and(|it| is_same_name(it, old)))
+        {
+            (*column, trace.has_moved) = (new.clone(), true);
+        }
+    }
+    if trace.has_moved {
+        tracked.require(CopyReason::Repair, "a column of its key was renamed or dropped");
+    }
+}
+
+fn begin_trace(evolution: &mut Evolution) -> &mut KeyTrace {
+    let keys = evolution.id_rules.iter().filter(|it| !it.1.is_column());
+    let rules =
+        keys.map(|(name, rule)| (name.clone(), rule.clone(), rule.0.iter().cloned().map(Some).collect()));
+    evolution.key_trace.get_or_insert_with(|| KeyTrace { rules: rules.collect(), ..KeyTrace::default() })
+}
+
+/// Once a table has been copied, the stream has passed all the DDL that its description shows.
+pub(super) fn end_trace(tracked: &mut SyncedTable) {
+    if tracked.need.is_none() {
+        tracked.evolution.key_trace = None;
+    }
+}
 
 /// Returns whether a column of one of the table's rules has got a new name.
 pub(super) fn follow(before: &Table, tracked: &mut SyncedTable) -> bool {
     let Some(table) = tracked.description.as_ref().filter(|it| it.id == before.id) else { return false };
-    let mut has_changed = false;
-    for (name, rule) in tracked.evolution.id_rules.iter_mut().filter(|it| !it.1.is_column()) {
-        let followed = match table.has_shifting_numbers {
-            true => by_places(rule, before, table).unwrap_or_else(|| rule.clone()),
-            false => by_numbers(rule, before, table),
+    let (evolution, mut rules) = (&mut tracked.evolution, Vec::new());
+    for (name, rule) in &evolution.id_rules {
+        let traces = evolution.key_trace.iter().filter(|it| it.has_moved).flat_map(|it| &it.rules);
+        let fits = |it: &IdRule| it.fits(table, name);
+        let (former, followed) = match traces.clone().find(|it| it.0 == *name) {
+            _ if rule.is_column() => (rule, rule.clone()),
+            _ if !table.has_shifting_numbers => (rule, by_numbers(rule, before, table)),
+            Some((_, former, names)) => (former, by_trace(former, names, table)),
+            None => (rule, by_places(rule, before, table).unwrap_or_else(|| rule.clone())),
         };
-        if followed != *rule && (followed.fits(table, name) || !rule.fits(table, name)) {
-            (*rule, has_changed) = (followed, true);
-        }
+        // Another column may have taken over both the name and the key.
+        rules.push((name.clone(), if fits(&followed) || !fits(former) { followed } else { former.clone() }));
     }
+    let has_changed = rules != evolution.id_rules;
+    if has_changed && table.has_shifting_numbers {
+        begin_trace(evolution);
+    }
+    evolution.id_rules = rules;
     has_changed
+}
+
+fn by_trace(former: &IdRule, names: &[Option<String>], table: &Table) -> IdRule {
+    let spelt = |name: &String| {
+        table.columns.iter().map(|it| &it.name).find(|it| is_same_name(it, name)).unwrap_or(name).clone()
+    };
+    IdRule(former.0.iter().zip(names).map(|(then, now)| spelt(now.as_ref().unwrap_or(then))).collect())
+}
+
+fn is_same_name(a: &str, b: &str) -> bool {
+    a.to_lowercase() == b.to_lowercase()
 }
 
 fn by_numbers(rule: &IdRule, before: &Table, table: &Table) -> IdRule {
