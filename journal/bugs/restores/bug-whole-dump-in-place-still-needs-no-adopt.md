@@ -24,12 +24,7 @@ that table empty. Each sign now asks for more, so more loads pass for migrations
 
 **Cost.** Dropping the oldest named table on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
 
-**Open.** These still pass for migrations, because nothing tells them from one before the first rows have left:
-
-- `mongorestore --drop` beside running nodes. It looks like `mongoimport --drop`, and reaches our small collection last.
-- On Postgres, a load of one table or of rows alone. So does one by a role that does not own the publication, if it is slow, if an older table survives it, or if queries name only one table.
-- On Postgres, a load by any role in which a newer foreign key or view keeps about half of the older tables from being dropped.
-- On MySQL, a load with the binlog off or purged, or of a `--compact` dump, which sets no mode, if the dump has the latest reservations.
+More kinds of load still passed for migrations. [A later fix](bug-dumps-that-passed-for-migrations.md) has those, and what is left.
 
 **Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`, `migrations_of_the_oldest_table…`,
-`a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_dump_that_is_loaded_while_the_nodes_are_stopped…`, `known_issue_running_nodes_follow_a_dump_on_mongodb`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.
+`a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_dump_that_is_loaded_while_the_nodes_are_stopped…`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.

@@ -63,3 +63,64 @@ async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
     mysql.sql(&format!("SET sql_mode = CONCAT(@@sql_mode, ',NO_AUTO_VALUE_ON_ZERO'); {remake}")).unwrap();
     device.sync(&cluster, &mysql).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_dump_that_sets_no_mode_or_is_not_in_the_binlog_waits_for_adopt_on_mysql() {
+    #[derive(PartialEq)]
+    enum Load {
+        Compact,
+        Unlogged,
+        Purged,
+    }
+    let mysql = mysql();
+    mysql.add_record_table().unwrap();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    for (load, is_running) in
+        [(Load::Compact, true), (Load::Unlogged, true), (Load::Unlogged, false), (Load::Purged, false)]
+    {
+        let dump = mysql.dump(&[]).unwrap();
+        mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+        device.sync(&cluster, &mysql).await;
+        if !is_running {
+            cluster.node(0).stop().await.unwrap();
+        }
+        let script = match load {
+            Load::Compact => dump.replace("SQL_MODE='NO_AUTO_VALUE_ON_ZERO'", "SQL_MODE=@@SQL_MODE"),
+            Load::Unlogged => format!("SET sql_log_bin = 0;\n{dump}"),
+            Load::Purged => dump,
+        };
+        mysql.sql(&script).unwrap();
+        if load == Load::Purged {
+            mysql.lose_log().unwrap();
+        }
+        if !is_running {
+            cluster.node(0).start().unwrap();
+        }
+        adopt(&cluster, &mut device).await;
+        assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn upkeep_that_makes_tables_again_needs_nobody_on_mysql() {
+    let mysql = mysql();
+    mysql.add_record_table().unwrap();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    let copy = "CREATE TABLE file AS TABLE jobs; DROP TABLE jobs; CREATE TABLE jobs (PRIMARY KEY (id)) AS TABLE file; DROP TABLE file";
+    let record = "CREATE TABLE kept LIKE _bucketsync; DROP TABLE _bucketsync; CREATE TABLE IF NOT EXISTS _bucketsync LIKE kept";
+    for script in ["OPTIMIZE TABLE _bucketsync, jobs", "OPTIMIZE LOCAL TABLE jobs", copy, record, copy] {
+        for is_running in [true, false].into_iter().take(if script == record { 1 } else { 2 }) {
+            if !is_running {
+                cluster.node(0).stop().await.unwrap();
+            }
+            // The catalog's times are whole seconds.
+            mysql.sql(&format!("DO SLEEP(1); {script}; UPDATE jobs SET title = UUID()")).unwrap();
+            if !is_running {
+                cluster.node(0).start().unwrap();
+            }
+            device.sync(&cluster, &mysql).await;
+        }
+    }
+}

@@ -7,8 +7,9 @@ use std::time::Duration;
 use bucketsync_client::Connection;
 use bucketsync_testkit::{Cluster, MongoDb, Source, await_archive, wait_for};
 use futures::TryStreamExt;
-use mongodb::Database;
+use itertools::Itertools;
 use mongodb::bson::{Bson, Document, RawDocumentBuf, doc, rawdoc};
+use mongodb::{Collection, Database};
 use rand::prelude::*;
 use serde_json::json;
 
@@ -594,49 +595,112 @@ async fn on_mongodb_a_collection_follows_a_new_strength_of_its_language() {
     sync(&mut device, &cluster, &titles(&app, doc! {"crew": {"$ne": "SOUTH"}}).await).await;
 }
 
-/// Loads a dump as `mongorestore --drop` does, which goes by size. Returns whether the tablet then keeps a later job until `adopt`.
-async fn keeps_a_job_through_a_load(is_running: bool) -> bool {
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn a_config_that_is_being_replaced_sends_no_new_field_on_mongodb() {
     let (server, app) = filled().await;
-    let cluster = start(&server, MY_JOBS).await;
-    let (node, mut device, mut dump) = (cluster.node(0), Device::new(&cluster), Vec::new());
+    let (cluster, jobs) = (start(&server, MY_JOBS).await, app.collection::<Document>("jobs"));
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let mut write = async |fields: Document| {
+        jobs.update_many(doc! {}, doc! {"$set": fields}).await.unwrap();
+        sync(&mut device, &cluster, &adas_titles(&app).await).await;
+        let rows = device
+            .tablet
+            .rows()
+            .map(|(_, data)| serde_json::from_str::<BTreeMap<String, serde_json::Value>>(data).unwrap());
+        rows.map(|it| it.into_keys().join(" ")).unique().join(", ")
+    };
+    assert_eq!(write(doc! {"title": "before", "note": 1}).await, "_id crew id note private title");
+
+    // It stays pending, since it also reads a collection that has yet to be made.
+    let listed = config(&MY_JOBS.replace('*', "title, phone"));
+    let file = cluster.sync_config_path().with_extension("next");
+    std::fs::write(&file, format!("{listed}  later:\n    query: SELECT _id AS id FROM later\n")).unwrap();
+    node.admin(&["deploy", "--before-migration", file.to_str().unwrap()]).await.unwrap();
+    let given = "_id crew id note phone private title";
+    assert_eq!(write(doc! {"title": "pending", "phone": 2, "pin": 3}).await, given);
+    node.restart().unwrap();
+    assert_eq!(write(doc! {"title": "restarted"}).await, given);
+
+    // Once the deploy is called off, `*` gives every field again, also of documents that nobody writes.
+    node.admin(&["rollback"]).await.unwrap();
+    jobs.insert_one(doc! {"_id": 1000, "crew": "north", "title": "last", "pin": 3}).await.unwrap();
     sync(&mut device, &cluster, &adas_titles(&app).await).await;
-    for name in ["jobs", "members", "_bucketsync"] {
+    assert!(device.tablet.rows().all(|(_, data)| data.contains("pin")));
+}
+
+/// Starts a node, dumps these collections, and has the tablet get a later job.
+async fn dumped(
+    server: &MongoDb,
+    app: &Database,
+    names: &[&str],
+) -> (Cluster, Device, Vec<(Collection<Document>, Vec<Document>)>) {
+    let cluster = start(server, MY_JOBS).await;
+    let (mut device, mut dump) = (Device::new(&cluster), Vec::new());
+    sync(&mut device, &cluster, &adas_titles(app).await).await;
+    for name in names {
         let collection = app.collection::<Document>(name);
         let documents: Vec<_> = collection.find(doc! {}).await.unwrap().try_collect().await.unwrap();
         dump.push((collection, documents));
     }
     app.collection("jobs").insert_one(job(1000)).await.unwrap();
-    sync(&mut device, &cluster, &adas_titles(&app).await).await;
-    // So the record is later than the dump's, whenever the last follow-up came.
-    node.deploy(&format!("{}# Edited\n", config(MY_JOBS))).await.unwrap();
-    if !is_running {
-        node.stop().await.unwrap();
-    }
+    sync(&mut device, &cluster, &adas_titles(app).await).await;
+    (cluster, device, dump)
+}
+
+/// As `mongorestore --drop` does, which goes on past a document that is there already.
+async fn load(dump: Vec<(Collection<Document>, Vec<Document>)>) {
     for (collection, documents) in dump {
         collection.drop().await.unwrap();
-        collection.insert_many(documents).await.unwrap();
-        if is_running {
-            sync(&mut device, &cluster, &adas_titles(&app).await).await;
-            return device.titles("jobs").contains_key("1000");
-        }
+        let outcome = collection.insert_many(documents).ordered(false).await;
+        assert!(outcome.is_ok() || collection.name() == "_bucketsync");
     }
-    node.start().unwrap();
-    crate::sharding::await_report(node, "a dump seems to have been loaded").await;
-    let is_kept = !node.is_ready().await;
-    node.admin(&["adopt", "--yes"]).await.unwrap();
-    sync(&mut device, &cluster, &adas_titles(&app).await).await;
-    is_kept
 }
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
 async fn a_dump_that_is_loaded_while_the_nodes_are_stopped_waits_for_adopt_on_mongodb() {
-    assert!(keeps_a_job_through_a_load(false).await);
+    let (server, app) = filled().await;
+    let (cluster, mut device, dump) = dumped(&server, &app, &["jobs", "members", "_bucketsync"]).await;
+    let node = cluster.node(0);
+    // So the record is later than the dump's, whenever the last follow-up came.
+    node.deploy(&format!("{}# Edited\n", config(MY_JOBS))).await.unwrap();
+    node.stop().await.unwrap();
+    load(dump).await;
+    node.start().unwrap();
+    crate::sharding::await_report(node, "a dump seems to have been loaded").await;
+    assert!(!node.is_ready().await);
+    node.admin(&["adopt", "--yes"]).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn a_dump_that_is_loaded_beside_running_nodes_waits_for_adopt_on_mongodb() {
+    for names in [["jobs", "logs", "members", "_bucketsync"], ["_bucketsync", "logs", "members", "jobs"]] {
+        let (server, app) = filled().await;
+        app.collection("logs").insert_many((1..=20_000).map(job)).await.unwrap();
+        let (cluster, mut device, dump) = dumped(&server, &app, &names).await;
+        let (node, before) = (cluster.node(0), device.titles("jobs"));
+        load(dump).await;
+        crate::sharding::await_report(node, "bucketsync adopt --yes").await;
+        let mut fresh = Device::new(&cluster);
+        let mut connection = fresh.connect(&node.url()).await.unwrap();
+        fresh.complete(&mut connection).await.unwrap();
+        assert_eq!(fresh.titles("jobs"), before, "{names:?}");
+        node.admin(&["adopt", "--yes"]).await.unwrap();
+        sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    }
+}
+
+/// The server is sent just what `mongoimport --drop` would send it.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
 #[should_panic(expected = "known issue")]
-async fn known_issue_running_nodes_follow_a_dump_on_mongodb() {
-    assert!(keeps_a_job_through_a_load(true).await, "known issue: the job left with no `adopt`");
+async fn known_issue_running_nodes_follow_a_dump_of_one_collection_on_mongodb() {
+    let (server, app) = filled().await;
+    let (cluster, mut device, dump) = dumped(&server, &app, &["jobs"]).await;
+    load(dump).await;
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    assert!(device.titles("jobs").contains_key("1000"), "known issue: the job left with no `adopt`");
 }

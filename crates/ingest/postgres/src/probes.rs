@@ -287,9 +287,9 @@ impl Probes {
         check_origin(writer.source().slot, &publication)?;
         let followed = Vec::from_iter(writer.source().tables.values().filter_map(described));
         let sign = reload::sign_in_schemas(&followed, rules.wanted(), &publication);
-        let sign = sign.or_else(|| {
-            reload::sign_in_tables(&named_tables(writer, rules, &self.named), rules.wanted(), &publication)
-        });
+        let named = named_tables(writer, rules, &self.named);
+        let sign = sign.or_else(|| reload::sign_in_sessions(&named, &publication));
+        let sign = sign.or_else(|| reload::sign_in_tables(&named, rules.wanted(), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());
         }

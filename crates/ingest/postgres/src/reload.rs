@@ -5,9 +5,12 @@
 //!
 //! | Sign | Comes from |
 //! | --- | --- |
+//! | A named table has gone while `pg_restore` is connected | `pg_restore --clean` by any role, of any tables |
 //! | Most of the older followed tables have gone, and the publication with them | `pg_restore --clean` by the publication's owner |
 //! | Every followed table has gone with its schema, which a query names | A script that drops the schema first |
 //! | Several named tables and all older ones have gone, and one was made again and got its key only later | Any load: `pg_dump` puts keys after the rows |
+//!
+//! A load cannot drop a table that a later foreign key or view depends on, so such a table does not count as an older one.
 
 use std::time::Duration;
 
@@ -40,6 +43,12 @@ impl Named {
         now.tables.iter().find(|it| *it.present(&it.name) == self.name)
     }
 
+    /// A load that cannot drop a table for a view still drops its key, and adds that again after it has `loaded` this other table.
+    fn has_lost_key(&self, loaded: ObjectId, now: &Publication) -> bool {
+        let same = self.namesake(now).filter(|it| it.oid == self.oid && self.had_key);
+        same.is_some_and(|it| it.primary_key.is_none_or(|key| key > loaded))
+    }
+
     fn was_loaded_before_its_key(&self, now: &Publication) -> bool {
         self.namesake(now).filter(|_| !now.existing.contains(&self.oid)).is_some_and(|table| {
             (now.keyed_later.contains(&table.oid) || self.had_key && table.primary_key.is_none())
@@ -58,11 +67,25 @@ pub fn may_have_begun(named: &[Named], now: &Publication) -> bool {
     named.len() > 1 && named.iter().filter(is_gone).any(|gone| oldest_keyed.is_none_or(|it| it > gone.oid))
 }
 
+/// It shows at the load's first drop, however slow the load is.
+pub fn sign_in_sessions(named: &[Named], now: &Publication) -> Option<String> {
+    let gone = named.iter().find(|it| now.is_being_restored && !now.existing.contains(&it.oid))?;
+    Some(format!("{} was dropped while pg_restore was running", gone.name))
+}
+
+/// Whether only foreign keys and views that were made between these two tables keep a relation from being dropped.
+fn is_pinned(relation: ObjectId, (gone, loaded): (ObjectId, ObjectId), now: &Publication) -> bool {
+    now.oldest_dependents.get(&relation).is_some_and(|&it| gone < it && it < loaded)
+}
+
 /// An import also adds the key last, but replaces one table or leaves older ones. A dump lacks only the newer ones.
 pub fn sign_in_tables(named: &[Named], wanted: &Wanted, now: &Publication) -> Option<String> {
     let loaded = named.iter().find(|it| it.was_loaded_before_its_key(now))?;
     let gone = Vec::from_iter(named.iter().map(|it| it.oid).filter(|it| !now.existing.contains(it)));
-    let is_whole = gone.len() > 1 && now.existing.first() > gone.iter().max();
+    let between @ (newest, remade) = (*gone.iter().max()?, loaded.namesake(now)?.oid);
+    let unkeyed = named.iter().filter(|it| is_pinned(it.oid, between, now) && it.has_lost_key(remade, now));
+    let is_whole = gone.len() + unkeyed.count() > 1
+        && now.existing.range(..newest).all(|&it| is_pinned(it, between, now));
     // If a slow load's first drops have been followed, to stop now would leave those tables empty.
     let is_back = |table: &Table| {
         wanted.names.contains(&table.name)
@@ -82,8 +105,8 @@ pub fn sign_in_publication<'a>(
     now: &Publication,
 ) -> Option<String> {
     let (kept, gone): (Vec<_>, Vec<_>) = followed.map(|it| it.oid).partition(|it| now.existing.contains(it));
-    let newest = gone.iter().max();
-    let older = kept.iter().filter(|&it| Some(it) < newest).count();
+    let newest = *gone.iter().max()?;
+    let older = kept.iter().filter(|&&it| it < newest && !is_pinned(it, (newest, now.oid), now)).count();
     (now.oid != known && gone.len() > older).then(|| {
         "synced tables have been dropped together with the publication, as when a dump is loaded".into()
     })

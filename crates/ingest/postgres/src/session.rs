@@ -39,7 +39,10 @@ impl Session for SlotSession {
         let is_wanted = |name: &_, oid| wanted.contains(name) || followed.concerns(oid, name);
         let mut publication = self.connection.describe(&is_wanted).await?;
         let deadline = Instant::now() + reload::PATIENCE;
-        while reload::may_have_begun(&named, &publication) && Instant::now() < deadline {
+        while reload::may_have_begun(&named, &publication)
+            && !publication.is_being_restored
+            && Instant::now() < deadline
+        {
             tokio::time::sleep(reload::PAUSE).await;
             let later = self.connection.catalog_version(&scope, awaited).await?;
             if std::mem::replace(&mut version, later).fingerprint == version.fingerprint {

@@ -11,8 +11,12 @@ use crate::wire::{Client, code, literal};
 pub struct RecordTable(String);
 
 impl RecordTable {
+    pub fn named(database: &str) -> TableName {
+        TableName { schema: database.into(), name: RECORD_TABLE.into() }
+    }
+
     fn name(database: &str) -> String {
-        quoted(&TableName { schema: database.into(), name: RECORD_TABLE.into() })
+        quoted(&Self::named(database))
     }
 
     /// The statements that make it.

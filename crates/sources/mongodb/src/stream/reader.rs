@@ -104,7 +104,7 @@ impl Reader {
     }
 }
 
-fn judge(failure: Failure) -> Error {
+pub fn judge(failure: Failure) -> Error {
     match failure.code {
         // ChangeStreamHistoryLost, and CappedPositionLost.
         Some(286 | 136) => {

@@ -30,6 +30,8 @@ pub(super) struct PublicationRow {
     options: RowVersion,
     omitted_actions: Vec<String>,
     relations: Vec<RelationRow>,
+    is_being_restored: bool,
+    oldest_dependents: Vec<(Oid, Oid)>,
     schemas: BTreeMap<String, Oid>,
     links: Vec<LinkRow>,
     pub unsettled: Vec<Edit>,
@@ -417,6 +419,8 @@ impl<'c> PgCatalog<'c> {
                 .filter_map(|it| it.renamed_by().map(|_| (it.oid, it.name.schema.clone())))
                 .collect(),
             created_by: self.relations.values().filter_map(|it| Some((it.oid, it.marks[0]?))).collect(),
+            is_being_restored: self.publication.is_being_restored,
+            oldest_dependents: self.publication.oldest_dependents.iter().copied().collect(),
             keyed_later: self
                 .keys
                 .values()
