@@ -44,7 +44,7 @@ export interface Options {
   reasons?: Record<string, string>;
   /** The largest upload. The default is 16 MiB. */
   maxBytes?: number;
-  /** With shards: whether the upload's tenant lives in `pool`'s database. It is asked last, just before the commit. */
+  /** Required on a shard: whether the upload's tenant lives in `pool`'s database. It is asked last, just before the commit. */
   isHome?(user: string, upload: Upload): boolean | Promise<boolean>;
 }
 

@@ -5,6 +5,7 @@ import { isTimeout, transaction, trial, yieldingTransaction } from './postgres.j
 import { claim, keepsTimingOut } from './receipts.js';
 import { asRefusal, Refusal, TOO_SLOW } from './refusal.js';
 import { checkOptions, checkRule, checkWrites, parseUpload } from './shape.js';
+import { isShard, NEEDS_IS_HOME } from './shards.js';
 import { describe, faultsOf } from './table.js';
 import { Writer } from './writer.js';
 
@@ -48,6 +49,7 @@ export class Uploads {
         found.push(
           "Run this version's schema.sql, and grant the backend's role `uploads` and `refused_uploads`",
         );
+      if (!this.#options.isHome && (await isShard(postgres))) found.push(NEEDS_IS_HOME);
       for (const [name, options] of Object.entries(this.#options.tables)) {
         const table = await trial(postgres, () => describe(postgres, name, options));
         found.push(...(table ? faultsOf(table) : [`The backend's role finds no table for \`${name}\``]));
@@ -162,11 +164,12 @@ export class Uploads {
     // A failure of these is the backend's own, and refuses no upload.
     await noteLaterWrites(postgres, user, upload, again?.id);
     await actAs(postgres, again?.as ?? user);
-    let refusal;
+    let refusal, writer;
     try {
       checkWrites(upload);
       const retry = again && { ...again, ...corrections(again.sent, upload.writes) };
-      await new Writer(postgres, tables, user, upload, retry).apply();
+      writer = new Writer(postgres, tables, user, upload, retry);
+      await writer.apply();
     } catch (error) {
       refusal = asRefusal(error, reasons);
       if (!refusal) throw error;
@@ -175,6 +178,8 @@ export class Uploads {
     // A shard loses a tenant's rows only after it has ceased to be the home. So if it still is, what was missing is gone.
     if (this.#options.isHome && !(await this.#options.isHome(user, upload)))
       throw new Error("this database is not the home of the upload's tenant");
+    if (!this.#options.isHome && !refusal && writer?.hasSkippedDeletion && (await isShard(postgres)))
+      throw new Error(NEEDS_IS_HOME);
     return refusal;
   }
 }

@@ -39,6 +39,8 @@ export class Writer {
   #described = new Map();
   /** @type {Map<string, LaterWrite[]>} By id. */
   #later = new Map();
+  /** Whether a row that was to be deleted was not there. */
+  hasSkippedDeletion = false;
 
   /**
    * @param {PoolClient} postgres
@@ -113,6 +115,7 @@ export class Writer {
     } catch (error) {
       // Somebody else, or a cascade, has made the same deletion.
       if (!(error instanceof MissingRow && (await row.isGone()))) throw error;
+      this.hasSkippedDeletion = true;
     }
   }
 

@@ -10,6 +10,7 @@
 decision](../../decisions/uploads/naming-a-write.md).
 
 **Cost.** Two triggers and a row for each queued write on the device. Before a database's first upload there are no
-triggers, so two copies that make the same write from the same sync still count as one.
+triggers, so two copies that make the same write from the same sync still count as one. Nothing can tell that from a write that was queued before
+the backup: the SDK first calls the package when the queue has the write, and the two databases are then the same.
 
 **Test.** `testing/sdk/uploads/seeded.test.ts` and `restores.test.ts` beside it.

@@ -234,6 +234,26 @@ test("a deletion that reaches a tenant's old shard stays queued", async () => {
   expect(await sql('SELECT FROM uploads')).toEqual([]);
 });
 
+test('a shard whose backend lacks `isHome` confirms no deletion of a row that is not there', async () => {
+  const { sql, backend, write, send } = await field(JOBS);
+  const record = (slot: string) =>
+    sql(`SELECT lo_put(3036676100, 0, 'powersync_bucketsync 0000000000000001{"slot":${slot}}\n')`);
+  await sql(
+    `SELECT lo_create(3036676100), lo_create(3036676200); GRANT SELECT ON LARGE OBJECT 3036676100 TO PUBLIC`,
+  );
+  await record('{"Made":{"history":1,"is_shard":true}}');
+  await expect(backend().check()).rejects.toThrow('isHome');
+  expect(await send(write('DELETE', 'a'))).toBeNull();
+  const again = { device: 'other', sequence: 1, writes: [write('DELETE', 'b'), write('DELETE', 'a')] };
+  await expect(backend().store('ann', again)).rejects.toThrow('isHome');
+  expect(await sql('SELECT id FROM jobs')).toEqual([{ id: 'b' }]);
+  expect(await backend({ isHome: () => true }).store('ann', again)).toMatchObject({ refusal: null });
+
+  // The longer revision still follows this one.
+  await record('"TornDown"');
+  expect(await send(write('DELETE', 'a'))).toBeNull();
+});
+
 test("0.5.0's tables upgrade in place, and its receipts and stamps still count", async () => {
   const { sql, backend, patch, column } = await field(JOBS);
   const digest = (value: unknown) => createHash('sha256').update(JSON.stringify(value)).digest('base64url');

@@ -452,3 +452,11 @@ streams:
     s2.restart().unwrap();
     ada.reach(node, &[(2, "old"), (4, "old")]).await;
 }
+
+/// The package `bucketsync-uploads` looks for these words.
+#[tokio::test]
+async fn the_record_of_a_shard_says_that_it_is_one() {
+    let (_cluster, all) = fleet(1).await;
+    let sql = r#"SELECT encode(lo_get(oid), 'escape') ~ '^[a-z0-9_]*bucketsync .*[,{]"is_shard":true' FROM pg_largeobject_metadata"#;
+    assert_eq!(all.each_ref().map(|it| it.sql(sql).unwrap()), ["f", "t", "t"]);
+}

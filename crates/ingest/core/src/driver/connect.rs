@@ -122,7 +122,7 @@ impl Driver {
     async fn resume(&self, approach: &mut dyn Approach, facts: &SourceFacts) -> Result<Following> {
         let known = &self.known();
         // So even empty disks can miss our slot.
-        let made = LastSlot::Made { dataset: known.dataset };
+        let made = LastSlot::Made { dataset: known.dataset, is_shard: known.is_shard };
         if known.slot.is_some() && record::last_slot(&facts.record)? != Some(made) {
             record::write_last_slot(approach.control(), &self.claim, made).await?;
         }

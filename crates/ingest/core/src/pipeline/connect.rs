@@ -37,6 +37,8 @@ pub struct Known {
     pub last_change: LastChange,
     /// Whether no leader has taken up the source since the voters last started together.
     pub is_cold_start: bool,
+    /// Whether another source has one of its tags.
+    pub is_shard: bool,
     /// Whether it keeps the cluster's record.
     pub is_first: bool,
 }
@@ -67,6 +69,10 @@ impl Connecting<'_> {
         let (source, recorded) = (&state.sources[self.id], state.recorded(self.id));
         let incarnation = self.pipeline.cluster.recorder.incarnation();
         Known {
+            is_shard: state
+                .sources
+                .ids()
+                .any(|it| it != self.id && !state.sources[it].tags.is_disjoint(&source.tags)),
             is_first: self.id == SourceId::FIRST,
             dataset: state.dataset(self.id),
             recorded: recorded.clone(),

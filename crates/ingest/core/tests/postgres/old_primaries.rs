@@ -296,3 +296,25 @@ async fn requests_that_wait_together_share_one_connection() {
     let (made, allowed) = (checks() - before, began.elapsed().as_millis() as usize / 50 + 2);
     assert!((5..=allowed).contains(&made), "{made} checks, where {allowed} were allowed");
 }
+
+#[tokio::test]
+async fn empty_disks_beside_an_old_primary_renew_no_number() {
+    let mut rig = Rig::new(ITEMS);
+    rig.active(rig.offer(BY_LIST, None).await.version).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(FENCE);
+    (rig.disks, rig.incarnation) = (crate::support::Disks::holding(&[]), rig.incarnation + 1);
+    rig.lead();
+    rig.offer(BY_LIST, None).await;
+    rig.status_until("the config to be active", |it| it.config_version > 0).await;
+    await_warning(&rig, "default_transaction_read_only").await;
+    // This waits until the cold start has caught up.
+    rig.verify(false).await;
+    let request = WriteRequest::Renew(Default::default());
+    let renewal = Request::WriteCheckpoint { user_id: "user".into(), client_id: "client".into(), request };
+    let reply = rig.ask(renewal.clone()).await;
+    assert!(matches!(&reply, Err(Refusal::Unavailable(why)) if why.contains("read_only")), "{reply:?}");
+    rig.sql(&FENCE.replace("= on", "= off"));
+    rig.insist(renewal).await;
+}
