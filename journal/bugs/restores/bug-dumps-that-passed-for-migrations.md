@@ -20,8 +20,8 @@
   tables also makes an operator create ours again. `OPTIMIZE TABLE` moves that time too, so logged DDL is accounted for, and a time is compared only on its own server.
 - **MongoDB.** At the drop of a named collection the stream waits, and a second stream looks ahead for as long as collections are dropped and filled. A drop of ours among those is the sign. It goes by the server's clock, so a backlog does not wait.
 
-**Cost.** On MongoDB such a drop pauses the source for 0.5 s, and an import for up to 10 s. On Postgres, `pg_restore --clean` of one synced table now needs `adopt`, as a dump of one does on MySQL. So does a first import of several tables, if
-newer foreign keys pin every older one. On MySQL, so does an `OPTIMIZE` of both the record and a named table that is unlogged or purged.
+**Cost.** On MongoDB such a drop pauses the source for 0.5 s, and an import for up to 10 s. On Postgres, `pg_restore --clean` of one synced table now needs `adopt`, as a dump of one does on MySQL. So does a first import, if
+newer foreign keys pin every older table. For a single table I ask that those keys be newer than the publication, since a schema's first table usually has some. On MySQL, so does an `OPTIMIZE` of both the record and a named table that is unlogged or purged.
 
 **What no system could tell apart.** A load of some tables that is run by `psql`, `mysql` or a driver sends the server the same statements as a nightly import: drop, create, fill, add the key. A load of rows alone is a `TRUNCATE` and inserts. The rows do not
 tell either, since an import may remove a row or give it a former value. One history is to wait and the other to go on, so no reader can do both. The same holds for `pg_restore` once its session has ended unseen.

@@ -288,7 +288,7 @@ impl Probes {
         let followed = Vec::from_iter(writer.source().tables.values().filter_map(described));
         let sign = reload::sign_in_schemas(&followed, rules.wanted(), &publication);
         let named = named_tables(writer, rules, &self.named);
-        let sign = sign.or_else(|| reload::sign_in_sessions(&named, &publication));
+        let sign = sign.or_else(|| reload::sign_in_sessions(&followed, rules.wanted(), &publication));
         let sign = sign.or_else(|| reload::sign_in_tables(&named, rules.wanted(), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());

@@ -68,8 +68,9 @@ pub fn may_have_begun(named: &[Named], now: &Publication) -> bool {
 }
 
 /// It shows at the load's first drop, however slow the load is.
-pub fn sign_in_sessions(named: &[Named], now: &Publication) -> Option<String> {
-    let gone = named.iter().find(|it| now.is_being_restored && !now.existing.contains(&it.oid))?;
+pub fn sign_in_sessions(followed: &[&Table], wanted: &Wanted, now: &Publication) -> Option<String> {
+    let mut named = followed.iter().filter(|it| now.is_being_restored && wanted.names.contains(&it.name));
+    let gone = named.find(|it| !now.existing.contains(&it.oid))?;
     Some(format!("{} was dropped while pg_restore was running", gone.name))
 }
 
@@ -84,8 +85,12 @@ pub fn sign_in_tables(named: &[Named], wanted: &Wanted, now: &Publication) -> Op
     let gone = Vec::from_iter(named.iter().map(|it| it.oid).filter(|it| !now.existing.contains(it)));
     let between @ (newest, remade) = (*gone.iter().max()?, loaded.namesake(now)?.oid);
     let unkeyed = named.iter().filter(|it| is_pinned(it.oid, between, now) && it.has_lost_key(remade, now));
-    let is_whole = gone.len() + unkeyed.count() > 1
-        && now.existing.range(..newest).all(|&it| is_pinned(it, between, now));
+    let older = Vec::from_iter(now.existing.range(..newest).copied());
+    // An import of one table is common. It is taken for a load only if migrations since the setup have pinned all that is older.
+    let is_whole = match gone.len() + unkeyed.count() {
+        1 => !older.is_empty() && older.iter().all(|&it| is_pinned(it, (newest.max(now.oid), remade), now)),
+        _ => older.iter().all(|&it| is_pinned(it, between, now)),
+    };
     // If a slow load's first drops have been followed, to stop now would leave those tables empty.
     let is_back = |table: &Table| {
         wanted.names.contains(&table.name)
@@ -93,7 +98,10 @@ pub fn sign_in_tables(named: &[Named], wanted: &Wanted, now: &Publication) -> Op
             && named.iter().all(|it| it.name != *table.present(&table.name))
     };
     (is_whole && !now.tables.iter().any(is_back)).then(|| {
-        format!("{} and other tables have been dropped, and created again without their keys", loaded.name)
+        format!(
+            "{} has been dropped with every older table that could be, and created again without its key",
+            loaded.name
+        )
     })
 }
 

@@ -173,6 +173,7 @@ async fn a_dump_that_cannot_drop_an_older_table_waits_for_adopt() {
     const KEY: &str = "CREATE TABLE notes (owner int REFERENCES owners)";
     for (migration, newer, options) in [
         (KEY, "", &["--clean"][..]),
+        (KEY, "", &["--clean", "--no-publications"]),
         (KEY, "  newer: {data: [SELECT id FROM newer]}", &["--clean", "--no-publications"]),
         ("CREATE VIEW report AS TABLE owners", "", &["--clean", "--no-publications"]),
     ] {
