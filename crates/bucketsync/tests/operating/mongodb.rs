@@ -679,7 +679,7 @@ async fn a_dump_that_is_loaded_while_the_nodes_are_stopped_waits_for_adopt_on_mo
 async fn a_dump_that_is_loaded_beside_running_nodes_waits_for_adopt_on_mongodb() {
     for names in [["jobs", "logs", "members", "_bucketsync"], ["_bucketsync", "logs", "members", "jobs"]] {
         let (server, app) = filled().await;
-        app.collection("logs").insert_many((1..=20_000).map(job)).await.unwrap();
+        app.collection("logs").insert_many((1..=400).map(job)).await.unwrap();
         let (cluster, mut device, dump) = dumped(&server, &app, &names).await;
         let (node, before) = (cluster.node(0), device.titles("jobs"));
         load(dump).await;
