@@ -59,6 +59,8 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         int | 7 | coalesce(a, 0::numeric) / (id + id) > 3 | with a point
         int | 7 | a - 1::numeric / 4 < 7 | with a point
         int | 7 | SELECT id, a / 4.0 AS v FROM t | same
+        text | 'a' | concat(a, true) != 'at' | in quotes
+        text | 'a' | concat(a, 1.0) != 'a1.0' | in quotes
         int | 7 | a::numeric / 4::numeric > 1::numeric | same
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
         money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
@@ -192,6 +194,22 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         varchar(9), doc json | 'a', '{}' | SELECT id, coalesce(doc ->> '$.k', a) AS v FROM t | same
         decimal(5,1) | 2.5 | SELECT id, round(coalesce(a, 1e2)) AS v FROM t | same
         int | 7 | SELECT id, a * 1e2 AS v FROM t | same
+        json | '{"k": {"n": 1}}' | CAST(a ->> '$.k' AS text) > '7' | same
+        json | '{"k": 8}' | CAST(a ->> '$.k' AS text) > '7' | same
+        json | '{"k": "a"}' | CAST(a ->> '$.k' AS text) != upper(a ->> '$.k') | both sides in `hex(…)`
+        json | '{"k": "a"}' | hex(CAST(a ->> '$.k' AS text)) != hex(upper(a ->> '$.k')) | same
+        json | '{"k": "a"}' | SELECT CAST(a ->> '$.k' AS text) AS id, count(*) AS v FROM t GROUP BY CAST(a ->> '$.k' AS text) | in `hex(…)`
+        json | '{"k": "a"}' | SELECT hex(CAST(a ->> '$.k' AS text)) AS id, count(*) AS v FROM t GROUP BY hex(CAST(a ->> '$.k' AS text)) | same
+        int, b varchar(9) CHARACTER SET latin1 | NULL, 'ab' | ifnull(CAST(a AS text), 'ab ') = b | hex(lower(
+        json, b varchar(9) CHARACTER SET latin1 | '{"k": "ab"}', 'ab ' | CAST(a ->> '$.k' AS text) IN (SELECT o.b FROM t AS o) | hex(lower(
+        int, b varchar(9) CHARACTER SET latin1 | 7, '7' | CAST(a AS text) = b | same
+        double | 0.7 | CAST(CAST(a AS real) AS integer) = 1 | `round(…)`
+        double | 0.7 | CAST(round(CAST(a AS real)) AS integer) = 1 | same
+        binary(1) | 'a' | hex(a) <= '{}' | capitals
+        int | 8 | a & 1 << 3 | add parentheses
+        int | 8 | a & (1 << 3) | same
+        timestamp NULL, b datetime | NULL, '9999-12-31' | ifnull(a, '9999-12-31') = b | same
+        datetime | NULL | ifnull(a, '9999-12-31') != '9999-12-31' | same
         date | '0000-00-00' | a = coalesce(auth.parameter('none'), 0) | in quotes
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out

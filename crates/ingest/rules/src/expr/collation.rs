@@ -128,6 +128,9 @@ impl Spelling {
 }
 
 impl Collation {
+    /// That of what MySQL's `->>` gives, which is `utf8mb4_bin`. No column has this value.
+    pub const OF_MEMBERS: Self = Self { folding: Folding::None, ignores_padding: true, is_by_letter: false };
+
     /// What stands for it in an expression.
     pub(crate) fn code(self) -> i64 {
         let folding = match self.folding {

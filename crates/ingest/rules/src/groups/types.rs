@@ -2,7 +2,7 @@
 
 use super::Aggregate;
 use crate::source_types::ValueOptions;
-use crate::typing::{Origin, Sql, Type};
+use crate::typing::{Database, Origin, Sql, Type};
 
 /// What is wrong with a value, and what to write instead.
 pub type Misfit = (&'static str, &'static str);
@@ -22,6 +22,9 @@ pub fn check_equality(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
         )),
         Sql::Text | Sql::Enum(_) | Sql::Untyped(Origin::Field) | Sql::Padded(Some(_)) | Sql::Blob => Ok(()),
         Sql::Numeric(None) => Err(("can spell one number in several ways", "write `CAST(… AS numeric)`")),
+        Sql::Untyped(_) if of.database == Database::MySql => {
+            Err((IS_UNTYPED, "write `hex(CAST(… AS text))`"))
+        }
         Sql::Untyped(_) => Err((IS_UNTYPED, "write `CAST(… AS text)`")),
         _ if is_ordered_by_value(of) => check_digits(of, options),
         _ => Err((

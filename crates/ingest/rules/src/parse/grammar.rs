@@ -212,3 +212,17 @@ pub fn has_an_order_after_an_equality(expr: &Expr) -> bool {
     matches!(operator(expr), Some((Binding::Equality | Binding::Is, _, Some(right)))
         if operator(right).is_some_and(|it| it.0 == Binding::Ordering))
 }
+
+/// Whether it has a looser operator on bits to its left, as in `flags & 1 << 3`. MySQL binds a shift before `&`, and that before `|`.
+pub fn has_bits_of_two_ranks(expr: &Expr) -> bool {
+    let rank = |it: &Expr| match it {
+        Expr::BinaryOp { op: BinaryOperator::BitwiseOr, .. } => Some(0),
+        Expr::BinaryOp { op: BinaryOperator::BitwiseAnd, .. } => Some(1),
+        Expr::BinaryOp {
+            op: BinaryOperator::PGBitwiseShiftLeft | BinaryOperator::PGBitwiseShiftRight,
+            ..
+        } => Some(2),
+        _ => None,
+    };
+    matches!(expr, Expr::BinaryOp { left, .. } if rank(left).zip(rank(expr)).is_some_and(|(inner, own)| inner < own))
+}

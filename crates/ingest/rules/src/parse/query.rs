@@ -140,6 +140,8 @@ pub enum Form {
     ComputedKey,
     /// `a = b > c`, with no parentheses.
     OrderAfterEquality,
+    /// `a & b << c`, with no parentheses.
+    BitsOfTwoRanks,
     /// A comparison of a constant number with constant text.
     MixedConstants,
     /// A constant quotient of integers that had a fraction.

@@ -5,7 +5,9 @@ use sqlparser::ast::{self, BinaryOperator as Operator};
 
 use super::calls::user_id;
 use super::condition::chain;
-use super::grammar::{has_an_order_after_an_equality, key_that_postgres_takes, needs_parentheses};
+use super::grammar::{
+    has_an_order_after_an_equality, has_bits_of_two_ranks, key_that_postgres_takes, needs_parentheses,
+};
 use super::logic::{self, Connectives, Logic, keeps_null};
 use super::lower::{Context, Language, Lowerer};
 use super::query::{Form, Scalar, Term, Test};
@@ -192,6 +194,9 @@ impl Lowerer<'_, '_, '_> {
             let message = "these operators bind in one order in SQL, and in another on PowerSync Service";
             let fix = "add parentheses, as in `(flags >> 2) & 1` or `(level = 3) IS TRUE`";
             self.refuse_anew(Problem::new(self.sql.span(expr), message, fix))?;
+        }
+        if has_bits_of_two_ranks(expr) {
+            self.note(Form::BitsOfTwoRanks, &Expr::NULL, expr)?;
         }
         if has_an_order_after_an_equality(expr) {
             self.note(Form::OrderAfterEquality, &Expr::NULL, expr)?;

@@ -37,6 +37,10 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
         let message = "MySQL sorts this text by the collation of the session, which is not known";
         report.error(Problem::new(span.clone(), message, "to sort by its bytes, put it in `hex(…)`"));
     }
+    if report.has_source_matches() && grouping.by.iter().any(|it| typing.of(it).is_grouped_by_the_session()) {
+        let message = "MySQL groups this text by the collation of the session, which is not known";
+        report.error(Problem::new(span.clone(), message, "to group by its bytes, put it in `hex(…)`"));
+    }
     let mut sums = grouping.totals().iter().filter(|it| it.aggregate == Aggregate::Sum);
     if sums.any(|it| has_an_endless_quotient(&typing.of(&it.value))) {
         let message = "the source rounds each quotient of this sum to a number of digits of its own";

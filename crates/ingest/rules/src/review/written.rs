@@ -11,7 +11,7 @@ use sqlparser::ast;
 use super::nulls::expressions;
 use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
-use crate::expr::{Expr, Function as F, Polarity, in_simple_case};
+use crate::expr::{Expr, Function as F, Mark, Polarity, in_simple_case};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Term, Test};
 use crate::source_types::TypeModifier;
@@ -51,6 +51,14 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "the source's `concat` gives NULL for a NULL, and that of queries does not",
                 "write `a || b`, which does",
             )),
+            (Form::Concat, Database::Postgres)
+                if value.is_real_constant() || value.mark() == Mark::Boolean =>
+            {
+                Some((
+                    "Postgres's `concat` writes this constant otherwise than queries do",
+                    "put it in quotes",
+                ))
+            }
             (Form::Concat, Database::Postgres) if matches!(typing.of(value).of.sql, Sql::Padded(_)) => {
                 Some(("Postgres's `concat` keeps the padding of a `char`", "write `rtrim(…)`"))
             }
@@ -78,6 +86,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             (Form::OrderAfterEquality, Database::MySql) => Some((
                 "MySQL works these comparisons out from the left, and queries from the right",
                 "add parentheses, as in `done = (n > 1)`",
+            )),
+            (Form::BitsOfTwoRanks, Database::MySql) => Some((
+                "MySQL works out a shift before `&`, and that before `|`, and queries go from the left",
+                "add parentheses, as in `flags & (1 << 3)`",
             )),
             (Form::Ilike, Database::Postgres) => ilike(&typing.of(value), report.fit.has_simple_case),
             (Form::LetterAsEscape, _) => Some((

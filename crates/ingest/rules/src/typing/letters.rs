@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::table::{Comparison, Operand};
 use super::types::{Origin, Sql};
-use crate::expr::{Function as F, loose};
+use crate::expr::{Collation, Function as F, loose};
 
 /// The letters that a value's text may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,10 +75,29 @@ pub fn depends_on_the_session(sides: [&Operand; 2], how: Comparison) -> bool {
         it.of.text.collation.is_none()
             && matches!(it.of.sql, Sql::Text | Sql::Quoted | Sql::Untyped(Origin::Claim | Origin::Parameter))
     };
+    // A member's collation yields to that of a cast.
+    let yields = |it: &Operand| {
+        it.of.text.collation == Some(Collation::OF_MEMBERS)
+            || it.of.is_of_mysql() && it.of.sql == Sql::Untyped(Origin::Member)
+    };
+    if is_any_text_of_the_session(sides[0]) && yields(sides[1])
+        || is_any_text_of_the_session(sides[1]) && yields(sides[0])
+    {
+        return true;
+    }
     if !(sides.iter().all(has_no_collation)
         && sides.iter().any(|it| it.of.is_of_mysql() && it.of.sql == Sql::Text))
     {
         return false;
+    }
+    // Some collations put every sign before the digits, and bytes do not.
+    let has_a_late_sign = |it: &Operand| {
+        it.text().is_some_and(|it| it.contains(|it: char| it > ':' && it.is_ascii_punctuation()))
+    };
+    let is_beside_letters =
+        |nth: usize| sides[nth].values().iter().any(has_a_late_sign) && has_letters(sides[1 - nth]);
+    if how.is_order() && (is_beside_letters(0) || is_beside_letters(1)) {
+        return true;
     }
     let constants = sides.map(|it| {
         it.values().iter().filter(|it| it.of.sql != Sql::Null).map(Operand::text).collect::<Option<Vec<_>>>()
@@ -93,6 +112,19 @@ pub fn depends_on_the_session(sides: [&Operand; 2], how: Comparison) -> bool {
     }
     let [a, b] = sides.map(Letters::of);
     a != Letters::NONE && b != Letters::NONE && !a.with(b).are_of_one_case()
+}
+
+/// Whether it has the session's collation and may have any characters, as the cast of a member does.
+pub fn is_any_text_of_the_session(value: &Operand) -> bool {
+    value.of.is_of_mysql()
+        && value.of.sql == Sql::Text
+        && value.of.text.collation.is_none()
+        && !is_in_one_case(value)
+        && value.values().iter().any(|it| it.constant.is_none())
+}
+
+pub fn has_letters(value: &Operand) -> bool {
+    Letters::of(value) != Letters::NONE
 }
 
 pub fn is_in_one_case(value: &Operand) -> bool {

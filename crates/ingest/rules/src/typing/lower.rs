@@ -104,6 +104,8 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     pub fn passing_on(&self, operands: Vec<Expr<Leaf>>) -> Expr<Leaf> {
         let function = self.function().expect("it is a call");
         let converted = operands.into_iter().enumerate().map(|(nth, it)| match self.entry.reads.get(nth) {
+            // Apps look for the end of time as the query spells it.
+            Some(Read::Respelt(time)) if time.starts_with("9999-") => it,
             // An exact number has its value as text too, and a real of 32 bits gains digits beside a wider one.
             Some(how @ (Read::Respelt(_) | Read::Through([F::Single]))) => read(how, it),
             _ => it,

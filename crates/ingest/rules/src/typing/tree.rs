@@ -2,7 +2,7 @@
 
 use bucketsync_model::Value;
 
-use super::letters::{Letters, depends_on_the_session};
+use super::letters::{Letters, depends_on_the_session, is_any_text_of_the_session};
 use super::storage;
 use super::table::{self, Entry, Operand};
 use super::types::{Database, NULL, NUMBER, Origin, Sql, TEXT, Type};
@@ -94,6 +94,11 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
     pub fn is_sorted_by_the_session(&self) -> bool {
         let operand = self.operand();
         depends_on_the_session([&operand; 2], table::Comparison::Below)
+    }
+
+    /// Whether MySQL takes its values for equal by that collation.
+    pub fn is_grouped_by_the_session(&self) -> bool {
+        is_any_text_of_the_session(&self.operand())
     }
 
     pub fn function(&self) -> Option<F> {

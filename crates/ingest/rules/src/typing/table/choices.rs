@@ -234,8 +234,12 @@ fn conversion(common: &Type, choice: &Operand, options: ValueOptions) -> Read {
             AS_REAL
         }
         (Uuid, Quoted) => choice.text().and_then(respelt_uuid).map_or(Read::AsIs, Read::Respelt),
-        // A constant of the first or the last year also stands for an infinity.
-        (_, Quoted) if choice.text().is_some_and(|it| it.starts_with("9999") || it.starts_with("0000")) => {
+        // A constant of the first or the last year also stands for an infinity, and on MySQL the first for a zero date.
+        (_, Quoted)
+            if choice.text().is_some_and(|it| {
+                it.starts_with("9999") && !common.is_of_mysql() || it.starts_with("0000")
+            }) =>
+        {
             Read::AsIs
         }
         (Time | Timestamp { .. } | TimestampText, Quoted) => {

@@ -2,14 +2,16 @@
 
 use itertools::Itertools;
 
-use super::super::letters::{depends_on_the_session, is_in_one_case};
+use super::super::letters::{
+    depends_on_the_session, has_letters, is_any_text_of_the_session, is_in_one_case,
+};
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits, is_long_constant};
 use super::text::as_text;
 use super::{refusals, spelling, times};
-use crate::expr::{Collation, Function as F, Spelling, as_real, is_true, spelt_number};
+use crate::expr::{Collation, Folding, Function as F, Spelling, as_real, is_true, spelt_number};
 use crate::source_types::{ColumnType, SourceColumn, TypeModifier, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
@@ -395,7 +397,13 @@ impl Sides<'_, '_, '_> {
 
     /// Two values that are text, or whose text is read.
     fn texts(self) -> Option<Pair> {
-        let rules = self.a.of.text.with(self.b.of.text);
+        let (mut rules, sides) = (self.a.of.text.with(self.b.of.text), [self.a, self.b]);
+        rules.sorts_by_language |= sides.into_iter().any(is_any_text_of_the_session);
+        // The session's character set prevails over any other, and its collation with it.
+        let is_a_cast =
+            |it: &Operand| it.of.is_cast_in_mysql() && has_letters(it) || is_any_text_of_the_session(it);
+        let has_another_set = matches!(rules.collation.map(|it| it.folding), Some(Folding::Tailored(it)) if !it.name().starts_with("utf8mb4"));
+        rules.has_two_collations |= has_another_set && sides.into_iter().any(is_a_cast);
         let is_looser =
             |a: TextRules, b: TextRules| (a.case, a.inexact_collation()) > (b.case, b.inexact_collation());
         let blamed = if is_looser(self.b.of.text, self.a.of.text) { self.mirrored() } else { self };
@@ -608,11 +616,7 @@ impl Sides<'_, '_, '_> {
                 };
                 // What `->>` gives has the collation `utf8mb4_bin`, which pads.
                 let pads = is_of_mysql && !a.is_quoted && b.sql == Quoted;
-                let method = if pads {
-                    Method::Collated(Collation { ignores_padding: true, ..Collation::default() })
-                } else {
-                    pair.method
-                };
+                let method = if pads { Method::Collated(Collation::OF_MEMBERS) } else { pair.method };
                 Some(Pair { reads: [read, Read::AsIs], method, ..pair })
             }
             _ => None,

@@ -249,6 +249,14 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
         );
         return Some(Entry { flaw: Some(flaw), ..Entry::giving(Integer) });
     }
+    if function == F::CastInteger
+        && value.of.is_of_mysql()
+        && value.values().iter().any(|it| it.function == Some(F::CastReal))
+    {
+        let message = "MySQL cuts the fraction off a cast to `real`, and rounds any other real";
+        let flaw = Flaw::new(Harm::OtherValue, message, "put the real in `round(…)` or `floor(…)`");
+        return Some(Entry { flaw: Some(flaw), ..Entry::giving(Integer) });
+    }
     let (sql, read) = match value.of.sql {
         Sql::Text | Sql::Padded(_) if function != F::Abs => (Sql::Text, Read::AsIs),
         Sql::Untyped(Origin::Member | Origin::Element | Origin::Field) if function != F::Abs => {

@@ -244,7 +244,7 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     // What MySQL's `->>` gives has the collation `utf8mb4_bin`, which pads. A column's own prevails.
     let is_member = |it: &Operand| it.of.is_of_mysql() && it.of.sql == Sql::Untyped(Origin::Member);
     if function != F::CastText && texts.iter().any(is_member) {
-        rules.collation.get_or_insert(Collation { ignores_padding: true, ..Collation::default() });
+        rules.collation.get_or_insert(Collation::OF_MEMBERS);
     }
     // Functions of `citext` give plain text.
     if rules.case == Case::Ignored {
