@@ -6,7 +6,7 @@ use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use serde::{Deserialize, Serialize};
 
-use super::{BASE64_URL, es256};
+use super::BASE64_URL;
 
 const OFF_CURVE: &str = "its point is not on the curve";
 
@@ -82,7 +82,6 @@ enum Material {
     Secret(Vec<u8>),
     /// Parsed once for each algorithm.
     Rsa(Vec<(Algorithm, ParsedPublicKey)>),
-    P256(es256::PublicKey),
     Curve(Algorithm, ParsedPublicKey),
     /// The one curve that AWS-LC lacks.
     Ed448(Box<ed448_goldilocks::VerifyingKey>),
@@ -123,7 +122,6 @@ impl Key {
             && match self.material {
                 Material::Secret(_) => algorithm.hmac().is_some(),
                 Material::Rsa(_) => algorithm.rsa().is_some(),
-                Material::P256(_) => algorithm == Algorithm::ES256,
                 Material::Curve(own, _) => own == algorithm,
                 Material::Ed448(_) => algorithm == Algorithm::EdDSA,
             }
@@ -138,7 +136,6 @@ impl Key {
                 Material::Rsa(keys) => keys
                     .iter()
                     .any(|(own, key)| *own == algorithm && key.verify_sig(message, signature).is_ok()),
-                Material::P256(key) => key.verifies(message, signature),
                 Material::Curve(_, key) => key.verify_sig(message, signature).is_ok(),
                 Material::Ed448(key) => {
                     signature.try_into().is_ok_and(|signature| key.verify_raw(&signature, message).is_ok())
@@ -186,7 +183,9 @@ impl Material {
                         .collect(),
                 )
             }
-            ("EC", Some("P-256")) => Self::P256(es256::PublicKey::new(&point(32)?).ok_or(OFF_CURVE)?),
+            ("EC", Some("P-256")) => {
+                curve(Algorithm::ES256, &signature::ECDSA_P256_SHA256_FIXED, point(32)?)?
+            }
             ("EC", Some("P-384")) => {
                 curve(Algorithm::ES384, &signature::ECDSA_P384_SHA384_FIXED, point(48)?)?
             }

@@ -1,7 +1,6 @@
 //! Turns an `Authorization` header into a user, or says which check failed.
 
 pub mod credentials;
-mod es256;
 mod issuer_lead;
 mod jwks;
 mod key;
