@@ -27,6 +27,8 @@ const MEMORY: Duration = Duration::from_secs(20);
 /// How slowly a rate that the link has carried is forgotten.
 const CARRIED_MEMORY: Duration = Duration::from_secs(120);
 const CLEAR_SPELL: Duration = Duration::from_secs(1);
+/// A queue that stands for this long may mean that the link has slowed, so its earlier rates prove nothing.
+const STANDING: Duration = Duration::from_secs(2);
 
 /// The best rate of downloads that has lately caused no queue.
 ///
@@ -39,11 +41,18 @@ pub struct Carried {
     spell: (f64, Duration),
     /// The rate of the spell before. It counts once the present one ends, since a queue shows late.
     unconfirmed: f64,
+    /// How long there has been a queue, less the time since with none.
+    queued_for: Duration,
 }
 
 impl Carried {
     /// Takes what [`Bandwidth::limit`] does. Returns whether downloads are at under half of the best rate.
     pub fn is_far_above(&mut self, elapsed: Duration, sent_bytes: f64, delay: Duration) -> bool {
+        self.queued_for =
+            if delay > FULL { self.queued_for + elapsed } else { self.queued_for.saturating_sub(elapsed) };
+        if self.queued_for >= STANDING {
+            *self = Self::default();
+        }
         self.best *= (-elapsed.div_duration_f64(CARRIED_MEMORY)).exp();
         self.lately = 0.8 * self.lately + 0.2 * sent_bytes / elapsed.as_secs_f64();
         let (bytes, time) = (self.spell.0 + sent_bytes, self.spell.1 + elapsed);

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use bucketsync_model::OpId;
 use bucketsync_wire::BucketPosition;
 
-/// Covers a quiet spell before the loss, the time to notice it, and a few retry waits. It is also the most that a tablet can
-/// gain over those who came before it.
+/// Covers a quiet spell before the loss, the time to notice it, and a few retry waits.
 const HORIZON: Duration = Duration::from_secs(30);
+/// The most that a tablet gains over those who came before it, since one with an old op may have been served a moment ago.
+const HEAD_START: Duration = Duration::from_secs(10);
 
 /// This node's newest checkpoint at times within the horizon, oldest first.
 #[derive(Default)]
@@ -27,7 +28,8 @@ impl RecentCheckpoints {
         let newest = positions.iter().map(|position| position.after.op()).max()?;
         let before_it = self.0.partition_point(|&(_, checkpoint)| checkpoint < newest).checked_sub(1)?;
         // An op that this node has not seen may be of another history.
-        self.0.get(before_it + 1).map(|&(at, _)| at)
+        let (&(at, _), &(now, _)) = self.0.get(before_it + 1).zip(self.0.back())?;
+        Some(now - (now - at).min(HEAD_START))
     }
 }
 
@@ -44,7 +46,7 @@ mod tests {
             let position = |&op| BucketPosition { name: String::new(), after: OpId(op).wire() };
             recent.last_served(&Vec::from_iter(ops.iter().map(position)))
         };
-        assert_eq!(last_served(&[3, 805, 700]), Some(second(81)));
+        assert_eq!(last_served(&[3, 805, 700]), Some(second(100) - HEAD_START));
         assert_eq!(last_served(&[950]), Some(second(95)));
         assert_eq!([&[][..], &[700], &[951]].map(last_served), [None; 3]);
     }

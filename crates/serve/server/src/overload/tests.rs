@@ -433,7 +433,7 @@ fn a_slow_node_refers_reconnects_only_to_peers_that_have_room_but_a_full_one_to_
 #[test]
 fn a_starved_node_does_not_blame_a_link_that_has_carried_far_more() {
     // Megabytes a second for five seconds with no queue, and then as a queue forms.
-    let is_limited = |(before, after, busy): (u64, u64, u32)| {
+    let is_limited = |(before, after, busy, periods): (u64, u64, u32, u32)| {
         let mut controller = Controller::default();
         let mut decide = |megabytes: u64, link_delay| {
             let demand = Demand { runtime: busy * PERIOD, ..Demand::default() };
@@ -443,7 +443,9 @@ fn a_starved_node_does_not_blame_a_link_that_has_carried_far_more() {
         };
         (0..50).for_each(|_| _ = decide(before, Duration::ZERO));
         (0..10).for_each(|_| _ = decide(after, Duration::ZERO));
-        decide(after, 2 * PERIOD).is_some()
+        (1..=periods).any(|period| decide(after, PERIOD + period * PERIOD / 10).is_some())
     };
-    assert_eq!([(20, 3, 2), (20, 3, 0), (20, 15, 2), (0, 50, 2)].map(is_limited), [false, true, true, true]);
+    assert!(!is_limited((20, 3, 2, 15)));
+    assert_eq!([(20, 3, 0, 1), (20, 15, 2, 1), (0, 50, 2, 1)].map(is_limited), [true; 3]);
+    assert!(is_limited((20, 3, 2, 25)), "a queue that stands is the link's");
 }
