@@ -37,7 +37,7 @@ const LONGEST_LAP: Duration = Duration::from_millis(150);
 /// The most that a crowd's updates are held back as a rule, and if they are much of what keeps a node past its capacity.
 /// Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
-const MOST_CROWD_DELAY: Duration = Duration::from_millis(5000);
+const MOST_CROWD_DELAY: Duration = Duration::from_millis(1500);
 /// The most grows from the one to the other as those updates' share of the process's time passes through this range.
 const COSTLY_CROWDS: Range<f64> = 0.04..0.10;
 /// A log that is this late has lost that bound anyway.
