@@ -135,7 +135,7 @@ impl Referrals {
             fair_wait,
             share: if avoids_refusals { 1.0 } else { (SCOUTS + proven_share).min(1.0) },
             includes_reconnects: is_closed || peers_wait.is_some_and(|wait| wait < OVERLOADED_WAIT),
-            share_to_move: 0.0 * excess.as_secs_f64(),
+            share_to_move: proven_share * excess.div_duration_f64(now.lasting_wait.max(WORTH_MOVING)),
             no_room: match () {
                 () if leaves_tablets_to_peers => Some(NoRoom::Leading),
                 () if (now.is_nearly_full || now.is_booked_up) && peers_have_places => {
