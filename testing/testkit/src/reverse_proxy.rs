@@ -82,6 +82,12 @@ impl Haproxy {
         Self::run(&for_nodes(Self::CONFIG, nodes), 1000).await
     }
 
+    /// The same, with that file's lines for nodes that have TLS. It trusts any certificate.
+    pub async fn balance_over_tls(nodes: &[Upstream]) -> Result<Self> {
+        let config = Self::CONFIG.replace("#default-server", "default-server").replace("#timeout", "timeout");
+        Self::run(&for_nodes(&config.replace("ca-file FILE", "verify none"), nodes), 1000).await
+    }
+
     /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like [`Self::CONFIG`].
     pub async fn pass_tls(config: &str, nodes: &[Upstream], connections: usize) -> Result<Self> {
         let config = for_nodes(config, nodes);

@@ -7,8 +7,8 @@ use bucketsync_client::{Connection, Encoding, Format, Mode, Tablet, Transport};
 use bucketsync_server::Unavailable;
 use bucketsync_testkit::{Haproxy, Nginx, Upstream, wait_for};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpListener;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::keys::{Signer, claims};
@@ -219,6 +219,22 @@ async fn haproxy_leaves_a_silent_nodes_namesake_in_another_backend_alone() {
     eventually("the node is down", || haproxy.log().contains("ready/n0 is DOWN")).await;
     admins[1].answer([200; 2]).await;
     assert!(!haproxy.log().contains("uploads/n0"), "{}", haproxy.log());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_waits_for_a_node_that_is_slow_to_shake_hands() {
+    let (node, mut admin) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), AdminPort::start().await);
+    let upstream = Upstream { address: node.local_addr().unwrap(), admin_port: admin.port };
+    let haproxy = Haproxy::balance_over_tls(&[upstream]).await.unwrap();
+    admin.answer([200; 2]).await;
+
+    let mut tablet = TcpStream::connect(haproxy.address()).await.unwrap();
+    tablet.write_all(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n").await.unwrap();
+    let (mut attempt, _) = node.accept().await.unwrap();
+    let mut hello = Vec::new();
+    let end = tokio::time::timeout(Duration::from_secs(3), attempt.read_to_end(&mut hello)).await;
+    assert!(end.is_err(), "HAProxy gave up");
+    assert!(!hello.starts_with(b"GET"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
