@@ -16,9 +16,7 @@ without this client's write: another user's request, a renewal and a cold start.
 
 **Fix.** The node answers only if the record is a chosen one that needs no renewal, or if there is none and the cluster has lost nothing.
 
-The disks could still be lost after such an answer, and the nodes then follow an old primary, where a renewal passed it. So a cluster that began on empty disks beside an earlier one's record now confirms the primary before it renews a client that
-it does not know. Such a tablet gets 503 while its source is read-only or away.
+**What is left.** If the disks are lost or restored after such an answer, and the nodes then follow an old primary, a renewal can still pass it.
+[An attempt to close that](bug-returning-tablets-were-refused-after-lost-disks.md) was undone.
 
-**What is left.** Disks that are restored from before the failover see only a restart beside a read-only server, where returning tablets must be served. A renewal, or the floor of the cold start, can pass the answer there.
-
-**Test.** `a_refused_number_is_not_answered_while_its_client_carries_the_floor`, `empty_disks_beside_an_old_primary_renew_no_number`.
+**Test.** `a_refused_number_is_not_answered_while_its_client_carries_the_floor`, `known_issue_empty_disks_beside_an_old_primary_renew_a_number`.

@@ -38,7 +38,6 @@ pub struct Pending {
     client_id: String,
     bucket: String,
     request: WriteRequest,
-    confirms_write: bool,
     responder: Responder,
     place: WaitingPermit,
 }
@@ -52,9 +51,9 @@ impl Pending {
         _ = self.responder.send(Err(Refusal::Unavailable(why.into())));
     }
 
-    /// Whether its source must first be confirmed as the primary.
+    /// A renewal only replaces a number that we gave before, when its write was confirmed.
     pub fn confirms_write(&self) -> bool {
-        self.confirms_write
+        !matches!(self.request, WriteRequest::Renew(_))
     }
 
     pub fn needs_number(&self) -> bool {
@@ -182,18 +181,7 @@ impl WriteCheckpoints {
                 return Ok(None);
             }
         };
-        // A renewal only replaces a number that this cluster gave. A predecessor may have given its numbers beside another primary.
-        let confirms_write = !matches!(request, WriteRequest::Renew(_))
-            || record.is_none() && entry::<1>(writer, Entry::Predecessor)?.is_some();
-        Ok(Some(Pending {
-            user_id,
-            client_id: client_id.into(),
-            bucket,
-            request,
-            confirms_write,
-            responder,
-            place,
-        }))
+        Ok(Some(Pending { user_id, client_id: client_id.into(), bucket, request, responder, place }))
     }
 
     /// Carries out a request whose marker has come, and answers it once that is published. If the source's record has yet to
