@@ -1,5 +1,8 @@
 # Whole dumps still passed for migrations, on all three databases
 
+This fix was [undone](../../decisions/restores/no-guessing-of-dumps.md), with most of its tests, because [it stopped sync in plain use](bug-imports-and-upkeep-passed-for-dumps.md).
+Its code is in abb3b247, 1d170de1 and e6f139eb.
+
 **Found by** a tester of [the earlier fix](bug-whole-dump-in-place-still-needs-no-adopt.md).
 
 **How it showed.** A published row left the tablet with no `adopt` after each of these loads:

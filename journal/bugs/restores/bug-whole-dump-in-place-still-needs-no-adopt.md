@@ -24,7 +24,8 @@ that table empty. Each sign now asks for more, so more loads pass for migrations
 
 **Cost.** Dropping the oldest named table on Postgres delays that source's stream by 0.4 s, or up to 3 s while DDL goes on. On MySQL, loading one table's dump needs `adopt`.
 
-More kinds of load still passed for migrations. [A later fix](bug-dumps-that-passed-for-migrations.md) has those, and what is left.
+More kinds of load still passed for migrations. [A later fix](bug-dumps-that-passed-for-migrations.md) had those. It was [undone](../../decisions/restores/no-guessing-of-dumps.md), and so were the signs
+above that go by a named table's key or `sql_mode`.
 
-**Tests.** `a_dump_that_leaves_a_table_or_the_publication_in_place_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`, `migrations_of_the_oldest_table…`,
+**Tests.** `a_dump_that_lacks_a_newer_table_waits_for_adopt`, `an_import_that_replaces_one_table_needs_nobody`, `migrations_of_the_oldest_table…`,
 `a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql`, `a_dump_that_is_loaded_while_the_nodes_are_stopped…`, `a_record_that_goes_back_on_a_running_server_shows_a_dump_for_good`.

@@ -35,10 +35,8 @@ async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
     let mysql = mysql();
     mysql.add_record_table().unwrap();
     let (cluster, mut device) = following(&mysql, 1).await;
-    for (first, tables, is_running) in
-        [("", &[][..], true), ("", &[], false), ("", &["jobs"], true), (NEW_DATABASE, &[], true)]
-    {
-        let dump = mysql.dump(tables).unwrap();
+    for (first, is_running) in [("", true), ("", false), (NEW_DATABASE, true)] {
+        let dump = mysql.dump(&[]).unwrap();
         mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
         device.sync(&cluster, &mysql).await;
         if !is_running {
@@ -66,40 +64,28 @@ async fn a_dump_that_is_loaded_in_place_waits_for_adopt_on_mysql() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MySQL"]
-async fn a_dump_that_sets_no_mode_or_is_not_in_the_binlog_waits_for_adopt_on_mysql() {
-    #[derive(PartialEq)]
-    enum Load {
-        Compact,
-        Unlogged,
-        Purged,
-    }
+async fn a_table_that_is_imported_from_a_dump_needs_nobody_on_mysql() {
     let mysql = mysql();
     mysql.add_record_table().unwrap();
     let (cluster, mut device) = following(&mysql, 1).await;
-    for (load, is_running) in
-        [(Load::Compact, true), (Load::Unlogged, true), (Load::Unlogged, false), (Load::Purged, false)]
-    {
-        let dump = mysql.dump(&[]).unwrap();
-        mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
-        device.sync(&cluster, &mysql).await;
-        if !is_running {
-            cluster.node(0).stop().await.unwrap();
-        }
-        let script = match load {
-            Load::Compact => dump.replace("SQL_MODE='NO_AUTO_VALUE_ON_ZERO'", "SQL_MODE=@@SQL_MODE"),
-            Load::Unlogged => format!("SET sql_log_bin = 0;\n{dump}"),
-            Load::Purged => dump,
-        };
-        mysql.sql(&script).unwrap();
-        if load == Load::Purged {
-            mysql.lose_log().unwrap();
-        }
-        if !is_running {
-            cluster.node(0).start().unwrap();
-        }
-        adopt(&cluster, &mut device).await;
-        assert_eq!(device.sync(&cluster, &mysql).await, 1);
-    }
+    let dump = mysql.dump(&["jobs"]).unwrap();
+    mysql.sql(&format!("{dump}\nUPDATE jobs SET title = 'imported'")).unwrap();
+    device.sync(&cluster, &mysql).await;
+}
+
+/// The server is sent just what an import would send it.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_dump_without_the_record_passes_for_an_import_on_mysql() {
+    let mysql = mysql();
+    mysql.add_record_table().unwrap();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    let dump = mysql.dump(&["jobs", "members"]).unwrap();
+    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    device.sync(&cluster, &mysql).await;
+    mysql.sql(&dump).unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 0, "known issue: the job came back with no `adopt`");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -110,7 +96,10 @@ async fn upkeep_that_makes_tables_again_needs_nobody_on_mysql() {
     let (cluster, mut device) = following(&mysql, 1).await;
     let copy = "CREATE TABLE file AS TABLE jobs; DROP TABLE jobs; CREATE TABLE jobs (PRIMARY KEY (id)) AS TABLE file; DROP TABLE file";
     let record = "CREATE TABLE kept LIKE _bucketsync; DROP TABLE _bucketsync; CREATE TABLE IF NOT EXISTS _bucketsync LIKE kept";
-    for script in ["OPTIMIZE TABLE _bucketsync, jobs", "OPTIMIZE LOCAL TABLE jobs", copy, record, copy] {
+    // The binlog never shows the second of these. It shows the first only once its last table is done.
+    let optimize =
+        ["OPTIMIZE TABLE _bucketsync, jobs", "OPTIMIZE LOCAL TABLE _bucketsync, jobs; DO SLEEP(7)"];
+    for script in optimize.into_iter().chain(["OPTIMIZE LOCAL TABLE jobs", copy, record, copy]) {
         for is_running in [true, false].into_iter().take(if script == record { 1 } else { 2 }) {
             if !is_running {
                 cluster.node(0).stop().await.unwrap();

@@ -676,28 +676,21 @@ async fn a_dump_that_is_loaded_while_the_nodes_are_stopped_waits_for_adopt_on_mo
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MongoDB"]
-async fn a_dump_that_is_loaded_beside_running_nodes_waits_for_adopt_on_mongodb() {
-    for names in [["jobs", "logs", "members", "_bucketsync"], ["_bucketsync", "logs", "members", "jobs"]] {
-        let (server, app) = filled().await;
-        app.collection("logs").insert_many((1..=400).map(job)).await.unwrap();
-        let (cluster, mut device, dump) = dumped(&server, &app, &names).await;
-        let (node, before) = (cluster.node(0), device.titles("jobs"));
-        load(dump).await;
-        crate::sharding::await_report(node, "bucketsync adopt --yes").await;
-        let mut fresh = Device::new(&cluster);
-        let mut connection = fresh.connect(&node.url()).await.unwrap();
-        fresh.complete(&mut connection).await.unwrap();
-        assert_eq!(fresh.titles("jobs"), before, "{names:?}");
-        node.admin(&["adopt", "--yes"]).await.unwrap();
-        sync(&mut device, &cluster, &adas_titles(&app).await).await;
+async fn a_seed_script_that_drops_every_collection_needs_nobody_on_mongodb() {
+    let (server, app) = filled().await;
+    let (cluster, mut device, seeds) = dumped(&server, &app, &["jobs", "members"]).await;
+    for name in app.list_collection_names().await.unwrap() {
+        app.collection::<Document>(&name).drop().await.unwrap();
     }
+    load(seeds).await;
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
 }
 
 /// The server is sent just what `mongoimport --drop` would send it.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
 #[should_panic(expected = "known issue")]
-async fn known_issue_running_nodes_follow_a_dump_of_one_collection_on_mongodb() {
+async fn known_issue_running_nodes_follow_a_dump_on_mongodb() {
     let (server, app) = filled().await;
     let (cluster, mut device, dump) = dumped(&server, &app, &["jobs"]).await;
     load(dump).await;

@@ -46,7 +46,6 @@ pub struct Question {
     pub unless: Option<i64>,
     /// Tables that are wanted whatever they are called now.
     pub followed: Arc<KnownNames>,
-    pub named: Arc<[reload::Named]>,
 }
 
 pub struct Answer(pub CatalogVersion, pub Option<(Publication, Pasts)>);
@@ -58,7 +57,6 @@ pub struct Probes {
     interval: Duration,
     scope: Arc<CatalogScope>,
     followed: Arc<KnownNames>,
-    named: Arc<[reload::Named]>,
     last: Option<CatalogVersion>,
     last_began: Instant,
     /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
@@ -102,7 +100,6 @@ impl Probes {
             interval,
             scope: Arc::default(),
             followed: Arc::default(),
-            named: Arc::default(),
             last: None,
             last_began: now,
             reviewed: None,
@@ -199,7 +196,6 @@ impl Probes {
             }
             Question {
                 followed: self.followed.clone(),
-                named: self.named.clone(),
                 scope: self.scope.clone(),
                 awaited: awaited.or(has_unseen.then(|| logged_through(writer))),
                 unless: self.reviewed.filter(|_| !must_describe),
@@ -287,9 +283,6 @@ impl Probes {
         check_origin(writer.source().slot, &publication)?;
         let followed = Vec::from_iter(writer.source().tables.values().filter_map(described));
         let sign = reload::sign_in_schemas(&followed, rules.wanted(), &publication);
-        let named = named_tables(writer, rules, &self.named);
-        let sign = sign.or_else(|| reload::sign_in_sessions(&followed, rules.wanted(), &publication));
-        let sign = sign.or_else(|| reload::sign_in_tables(&named, rules.wanted(), &publication));
         if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
             return Err(Error::Reloaded(sign).into());
         }
@@ -306,19 +299,12 @@ impl Probes {
         };
         let schema = schema_of(&publication);
         review(writer, copies, rules, &schema, &judge)?;
-        (self.followed, self.named) =
-            (KnownNames::of(writer).into(), named_tables(writer, rules, &self.named));
+        self.followed = KnownNames::of(writer).into();
         let changeovers = writer.source().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, self.is_continuous) = (Some(publication.into()), true);
         Ok(schema)
     }
-}
-
-fn named_tables(writer: &SourceWriter, rules: &Rules, earlier: &[reload::Named]) -> Arc<[reload::Named]> {
-    let named =
-        writer.source().tables.with_parked().filter(|(_, it)| rules.wanted().names.contains(&it.name));
-    named.filter_map(|(_, it)| reload::Named::of(described(it)?, earlier)).collect()
 }
 
 /// No commit that the log has any part of starts after this.

@@ -9,10 +9,8 @@ use bucketsync_ingest::extension::{CatalogMessage, Monitor, Retention, Session, 
 use bucketsync_postgres_api::{Changes, Connection, Resumed, SlotStatus};
 use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, Wanted};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use crate::probes::{Answer, Question};
-use crate::reload;
 
 /// Also shows that the holder of the claim is alive, so it must stay well under 2 s.
 const SLOT_INTERVAL: Duration = Duration::from_millis(500);
@@ -30,26 +28,14 @@ pub struct SlotSession {
 #[async_trait]
 impl Session for SlotSession {
     async fn read_catalog(&self, probe: CatalogMessage, wanted: &Wanted) -> Result<CatalogMessage> {
-        let Question { scope, awaited, unless, followed, named } =
+        let Question { scope, awaited, unless, followed } =
             *probe.downcast().expect("Postgres's tracker has asked");
-        let mut version = self.connection.catalog_version(&scope, awaited).await?;
+        let version = self.connection.catalog_version(&scope, awaited).await?;
         if unless == Some(version.fingerprint) {
             return Ok(Box::new(Answer(version, None)));
         }
         let is_wanted = |name: &_, oid| wanted.contains(name) || followed.concerns(oid, name);
-        let mut publication = self.connection.describe(&is_wanted).await?;
-        let deadline = Instant::now() + reload::PATIENCE;
-        while reload::may_have_begun(&named, &publication)
-            && !publication.is_being_restored
-            && Instant::now() < deadline
-        {
-            tokio::time::sleep(reload::PAUSE).await;
-            let later = self.connection.catalog_version(&scope, awaited).await?;
-            if std::mem::replace(&mut version, later).fingerprint == version.fingerprint {
-                break;
-            }
-            publication = self.connection.describe(&is_wanted).await?;
-        }
+        let publication = self.connection.describe(&is_wanted).await?;
         let pasts = followed.pasts(&*self.connection, &publication).await?;
         Ok(Box::new(Answer(version, Some((publication, pasts)))))
     }

@@ -272,7 +272,7 @@ impl Database for Session {
         let departures = stream.as_ref().map(|it| it.state().departures.clone()).unwrap_or_default();
         departures.add_to(&mut catalog, &mut server.client, wanted).await?;
         if let Some(stream) = stream {
-            let times = Times::read(&mut server, wanted, &RecordTable::named(&self.options.database)).await?;
+            let times = Times::read(&mut server, wanted).await?;
             stream.state().times.get_or_insert(times);
             stream.state().described = Some(reading.digest());
             stream.news.notify_one();

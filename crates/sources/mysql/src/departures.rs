@@ -38,10 +38,6 @@ impl Departures {
         self.dropped.extend(wanted.names.iter().filter(|name| is_dropped(name)).cloned());
     }
 
-    pub fn is_dropped(&self, name: &TableName) -> bool {
-        self.dropped.contains(name)
-    }
-
     /// A table that has been made again needs a drop of its own, whatever becomes of the one that had its name.
     pub fn forget(&mut self, exists: impl Fn(&TableName) -> bool) {
         self.renames.retain(|(named, _)| !exists(named));

@@ -7,7 +7,6 @@
 //! | `topology` | Replicas and failovers |
 //! | `catalog`, `column`, `generated` | Tables as they are now |
 //! | `departures`, `unlogged` | Tables that have left their names, or changed outside the binlog |
-//! | `loads` | Whole dumps that are loaded in place |
 //! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
 //! | `snapshot` | Copies, and rows by key |
 //! | `record`, `lock`, `kept_marker` | The control record, the reader lock and the last marker, if the login has a table for the record |
@@ -26,7 +25,6 @@ mod departures;
 mod generated;
 mod gtid;
 mod kept_marker;
-mod loads;
 mod lock;
 mod options;
 mod progress;

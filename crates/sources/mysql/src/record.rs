@@ -11,12 +11,8 @@ use crate::wire::{Client, code, literal};
 pub struct RecordTable(String);
 
 impl RecordTable {
-    pub fn named(database: &str) -> TableName {
-        TableName { schema: database.into(), name: RECORD_TABLE.into() }
-    }
-
     fn name(database: &str) -> String {
-        quoted(&Self::named(database))
+        quoted(&TableName { schema: database.into(), name: RECORD_TABLE.into() })
     }
 
     /// The statements that make it.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::binlog::Offset;
-use crate::catalog::{Definition, by_table, condition, folded, table_id};
+use crate::catalog::{Definition, by_table, condition, table_id};
 use crate::column::Type;
 use crate::server::Server;
 use crate::wire::Client;
@@ -20,7 +20,7 @@ use crate::wire::Client;
 /// A load is over when it has changed no synced table for this long.
 const PAUSE_SECONDS: u64 = 300;
 /// The longest that the load of one table may take.
-pub const LOAD_SECONDS: u64 = 86_400;
+const LOAD_SECONDS: u64 = 86_400;
 
 /// Those whose tables now have a column of another type, or as many columns under other names or in another order. It waits
 /// for no lock.
@@ -55,27 +55,24 @@ pub struct Times {
     pub before: Offset,
     /// When each was made, and last written.
     tables: Vec<(TableName, u64, u64)>,
-    pub record_made: Option<u64>,
 }
 
 impl Times {
-    pub async fn read(server: &mut Server, wanted: &Wanted, record: &TableName) -> Result<Self> {
-        let (now, mut tables, mut wanted) = (server.clock().await?.as_secs(), Vec::new(), wanted.clone());
-        wanted.names.insert(record.clone());
-        let sql = format!(
-            "SELECT TABLE_SCHEMA, TABLE_NAME, UNIX_TIMESTAMP(CREATE_TIME), \
-             IF(UNIX_TIMESTAMP(CREATE_TIME) + {LOAD_SECONDS} > {now}, UNIX_TIMESTAMP(UPDATE_TIME), 0) \
-             FROM information_schema.TABLES WHERE ENGINE = 'InnoDB' AND {}",
-            condition(&wanted, "TABLE_SCHEMA")
-        );
-        for row in server.client.query(&sql).await? {
-            let name = TableName { schema: row.text(0).into(), name: row.text(1).into() };
-            tables.push((name, row.parse(2)?, if row.text(3).is_empty() { 0 } else { row.parse(3)? }));
+    pub async fn read(server: &mut Server, wanted: &Wanted) -> Result<Self> {
+        let (now, mut tables) = (server.clock().await?.as_secs(), Vec::new());
+        if *wanted != Wanted::default() {
+            let sql = format!(
+                "SELECT TABLE_SCHEMA, TABLE_NAME, UNIX_TIMESTAMP(CREATE_TIME), \
+                 IF(UNIX_TIMESTAMP(CREATE_TIME) + {LOAD_SECONDS} > {now}, UNIX_TIMESTAMP(UPDATE_TIME), 0) \
+                 FROM information_schema.TABLES WHERE ENGINE = 'InnoDB' AND {}",
+                condition(wanted, "TABLE_SCHEMA")
+            );
+            for row in server.client.query(&sql).await? {
+                let name = TableName { schema: row.text(0).into(), name: row.text(1).into() };
+                tables.push((name, row.parse(2)?, if row.text(3).is_empty() { 0 } else { row.parse(3)? }));
+            }
         }
-        let is_record =
-            |it: &TableName| it.name == record.name && folded(&it.schema) == folded(&record.schema);
-        let record_made = tables.extract_if(.., |it| is_record(&it.0)).last().map(|it| it.1);
-        Ok(Self { now, before: server.log_status().await?.end, tables, record_made })
+        Ok(Self { now, before: server.log_status().await?.end, tables })
     }
 }
 
@@ -118,23 +115,12 @@ impl Unlogged {
         self.altered.insert(table_id(name), second);
     }
 
-    /// The tables that have been made since the last check, with no DDL that has been read.
-    pub fn made<'a>(&'a self, times: &'a Times) -> impl Iterator<Item = &'a TableName> {
-        let checked = self.checked.unwrap_or(u64::MAX);
-        let made = times.tables.iter().filter(move |(name, made, _)| self.is_unlogged(name, *made, checked));
-        made.map(|it| &it.0)
-    }
-
-    fn is_unlogged(&self, name: &TableName, second: u64, checked: u64) -> bool {
-        second >= checked && Some(&second) > self.altered.get(&table_id(name))
-    }
-
     /// The tables to compare. The stream must have passed [`Times::before`].
     pub fn check(&mut self, times: Times) -> Vec<TableName> {
         let (checked, mut changed) = (self.checked.replace(times.now).unwrap_or(u64::MAX), Vec::new());
         for (name, made, written) in times.tables {
             let id = table_id(&name);
-            let is_unlogged = |second| self.is_unlogged(&name, second, checked);
+            let is_unlogged = |second| second >= checked && Some(&second) > self.altered.get(&id);
             if is_unlogged(made)
                 || self.watches_writes() && !self.written.contains(&id) && is_unlogged(written)
             {

@@ -99,15 +99,6 @@ pub struct Publication {
     /// The transaction that created each of `existing`.
     #[serde(default)]
     pub created_by: BTreeMap<ObjectId, u32>,
-    /// Those of `tables` whose primary key came in a later transaction than they did, or after a later table.
-    #[serde(default)]
-    pub keyed_later: BTreeSet<ObjectId>,
-    /// Whether `pg_restore` is connected to the database.
-    #[serde(default)]
-    pub is_being_restored: bool,
-    /// For each of `existing` that foreign keys or views keep from being dropped, the OID of the oldest of those.
-    #[serde(default)]
-    pub oldest_dependents: BTreeMap<ObjectId, ObjectId>,
     /// The ids from that of the oldest open transaction to just after the newest that had ended. They wrap around.
     pub recent_transactions: (u32, u32),
     /// What a [`CatalogVersion`] must cover to show any change to this description.

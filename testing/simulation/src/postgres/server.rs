@@ -346,9 +346,6 @@ impl FakeServer {
             partitioned: Vec::new(),
             renamed_into: Default::default(),
             created_by: Default::default(),
-            keyed_later: Default::default(),
-            is_being_restored: false,
-            oldest_dependents: Default::default(),
             parents: Vec::new(),
             moves: all.iter().filter_map(|table| Some((table.oid, table.renamed?.into()))).collect(),
             // The catalog's versions stand for transactions here.

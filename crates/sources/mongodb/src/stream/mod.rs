@@ -4,7 +4,6 @@
 //! write one. Each batch of whole transactions goes to ingest as one, which leaves the documents as they were at its end.
 
 mod change;
-mod loads;
 mod post_images;
 mod reader;
 mod transactions;
@@ -20,7 +19,6 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::change::{Change, Kind};
-use self::loads::Loads;
 use self::post_images::Configurer;
 use self::reader::{Anchor, Reader};
 pub use self::transactions::ContainedBy;
@@ -137,7 +135,6 @@ struct Follower {
 impl Follower {
     async fn run(mut self) -> Result<std::convert::Infallible> {
         let (mut waiting, mut last) = (Vec::<Change>::new(), None);
-        let mut loads = Loads::default();
         loop {
             let is_unclosed = last.is_some_and(|time| time >= self.barrier);
             let arrived = tokio::select! {
@@ -157,7 +154,6 @@ impl Follower {
                 continue;
             }
             let Some(newest) = arrived.last() else { continue };
-            loads.check(&self.control, &arrived, &self.reader.wanted).await?;
             last = (!newest.is_last_of_its_time()).then_some(newest.time);
             // Without `writeConcernMajorityJournalDefault`, which can change at any time, a crash could still take back what the
             // stream has shown. A barrier puts it on disk. One barrier needs no other, or each would call for the next.

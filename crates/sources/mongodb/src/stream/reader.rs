@@ -104,7 +104,7 @@ impl Reader {
     }
 }
 
-pub fn judge(failure: Failure) -> Error {
+fn judge(failure: Failure) -> Error {
     match failure.code {
         // ChangeStreamHistoryLost, and CappedPositionLost.
         Some(286 | 136) => {

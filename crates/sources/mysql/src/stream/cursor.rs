@@ -5,17 +5,15 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_source_api::{Cursor, Resumed, TableName, Wanted};
+use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
 use super::landmarks::Landmarks;
 use crate::binlog::{Dump, Event, Item, Offset, Start, Statement};
 use crate::departures::Departures;
 use crate::gtid::GtidSet;
-use crate::loads::RecordPast;
-use crate::record::RecordTable;
 use crate::server::{Run, Server};
-use crate::unlogged::{Times, Unlogged};
+use crate::unlogged::Unlogged;
 use crate::{ConnectOptions, Error, Result};
 
 /// Before a stored place, it says that the rows are those of some commit shortly before that. No release resumes from there.
@@ -50,8 +48,6 @@ pub struct Place {
     pub departures: Departures,
     #[serde(default)]
     pub unlogged: Unlogged,
-    #[serde(default)]
-    pub record_past: RecordPast,
 }
 
 impl Place {
@@ -64,21 +60,7 @@ impl Place {
         tokio::time::sleep(Duration::from_secs(second) - now).await;
         let (was_lossy, unlogged) = (server.is_lossy(), Unlogged::since(second));
         let landmarks = Landmarks::of_server(server, options, &applied).await?;
-        let mut place =
-            Self { applied, landmarks, file, server: run, was_lossy, unlogged, ..Self::default() };
-        place.look_for_load(server, options, &Wanted::default()).await?;
-        Ok(place)
-    }
-
-    /// Fails if the catalog shows that a dump has been loaded since. Call it only if no more of the binlog will be read from here.
-    pub async fn look_for_load(
-        &mut self,
-        server: &mut Server,
-        options: &ConnectOptions,
-        wanted: &Wanted,
-    ) -> Result<()> {
-        let times = Times::read(server, wanted, &RecordTable::named(&options.database)).await?;
-        self.record_past.check(&server.run().await?.0, &times, self.unlogged.made(&times), wanted)
+        Ok(Self { applied, landmarks, file, server: run, was_lossy, unlogged, ..Self::default() })
     }
 
     /// Of a stored cursor, even one that cannot be resumed from.
@@ -261,10 +243,6 @@ impl SharedPlace {
 
     pub fn unlogged(&self) -> &Unlogged {
         &self.base.unlogged
-    }
-
-    pub fn record_past(&self) -> &RecordPast {
-        &self.base.record_past
     }
 
     pub fn was_lossy(&self) -> bool {

@@ -39,23 +39,18 @@ pub async fn resume(
     current: &Current,
     from: Resume,
 ) -> Result<Resumed> {
-    let Some(mut place) = Place::of_cursor(&from.cursor) else {
+    if from.cursor.starts_with(SHORT_OF) {
+        return Ok(Resumed::Gap(
+            "the stream stopped at a snapshot, whose place in the binlog is unknown".into(),
+        ));
+    }
+    let Some(mut place) = Place::parse(&from.cursor) else {
         return Ok(Resumed::Gap("the stored position is not one of MySQL's".into()));
     };
-    let resumed = match from.cursor.starts_with(SHORT_OF) {
-        true => {
-            Err(Error::Gap("the stream stopped at a snapshot, whose place in the binlog is unknown".into()))
-        }
-        false => place.resume(&mut server, &options).await,
-    };
-    let dump = match resumed {
+    let dump = match place.resume(&mut server, &options).await {
         Ok(Ok(dump)) => dump,
-        Ok(Err(Resumed::Gap(why))) | Err(Error::Gap(why)) => {
-            let wanted = from.wanted.borrow().clone();
-            place.look_for_load(&mut server, &options, &wanted).await?;
-            return Ok(Resumed::Gap(why));
-        }
         Ok(Err(failure)) => return Ok(failure),
+        Err(Error::Gap(why)) => return Ok(Resumed::Gap(why)),
         Err(error) => return Err(error),
     };
     let progress =
@@ -64,8 +59,7 @@ pub async fn resume(
     let (sender, batches) = mpsc::channel(1);
     let task = tokio::spawn(async move {
         let Err(error) = reader.run(&sender).await;
-        let load = if let Error::Gap(_) = error { reader.look_for_load().await.err() } else { None };
-        _ = sender.send(Err(load.unwrap_or(error))).await;
+        _ = sender.send(Err(error)).await;
     });
     *current.lock() = Arc::downgrade(&progress);
     Ok(Resumed::Stream(Box::new(Stream { batches, progress, _reader: AbortOnDropHandle::new(task) })))

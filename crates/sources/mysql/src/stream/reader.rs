@@ -18,7 +18,6 @@ use super::transaction::{Mapped, Prepared, Transaction};
 use crate::binlog::{Dump, Item, Offset};
 use crate::catalog::Reading;
 use crate::gtid::GtidSet;
-use crate::loads::Ddl;
 use crate::progress::{Marker, Progress, not_streaming};
 use crate::server::Server;
 use crate::unlogged::{Times, with_other_columns};
@@ -173,7 +172,7 @@ impl Reader {
             self.output.step();
         }
         let times = self.progress.state().times.take_if(|it| it.before <= passed);
-        times.map_or(Ok(()), |times| self.check_times(times))?;
+        times.into_iter().for_each(|times| self.check_times(times));
         loop {
             let state = &mut *self.progress.state();
             let is_due = |it: &mut Marker| it.at <= passed && state.applied.includes(&it.received);
@@ -189,33 +188,12 @@ impl Reader {
         }
     }
 
-    pub async fn look_for_load(&mut self) -> Result<()> {
-        self.output
-            .shared_place
-            .place_mut()
-            .look_for_load(&mut self.server, &self.options, &self.tables.wanted)
-            .await
-    }
-
-    pub async fn note_record_ddl(&mut self, ddl: Ddl, second: u64) -> Result<()> {
-        let now = self.server.clock().await?.as_secs();
-        self.output.shared_place.place_mut().record_past.note_ddl(ddl, second, now);
-        Ok(())
-    }
-
-    fn check_times(&mut self, times: Times) -> Result<()> {
-        let Place { record_past, server, unlogged, .. } = self.output.shared_place.place_mut();
-        let before = record_past.clone();
-        record_past.check(&server.0, &times, unlogged.made(&times), &self.tables.wanted)?;
-        if *record_past != before {
-            self.output.step();
-        }
+    fn check_times(&mut self, times: Times) {
         let (now, changed) = (times.now, self.output.shared_place.place_mut().unlogged.check(times));
         if !changed.is_empty() {
             self.cascades.forget();
             self.output.recopy_now(changed, "it was changed outside the binlog, as by loading a dump", now);
         }
-        Ok(())
     }
 
     async fn follow_wanted(&mut self) -> Result<()> {

@@ -13,8 +13,6 @@ use super::rows::Layout;
 use crate::binlog::{Change, ColumnNames, Event, Name, Offset, RowsEvent, Statement, TableMap};
 use crate::catalog::{RECORD_TABLE, folded};
 use crate::departures::Departures;
-use crate::loads::Ddl;
-use crate::record::RecordTable;
 use crate::{Error, Result};
 
 const LOGGED_STATEMENT: &str = "the binlog has a statement in place of its rows";
@@ -265,9 +263,6 @@ impl Reader {
         if !matches!(statement, Statement::Begin | Statement::Commit | Statement::Savepoint) {
             self.progress.state().statements += 1;
         }
-        if let Some(ddl) = self.ddl_of_record(&statement) {
-            self.note_record_ddl(ddl, self.second()).await?;
-        }
         self.ensure_is_no_reload(&statement)?;
         let names = match statement {
             Statement::Rollback | Statement::RollbackToSavepoint => {
@@ -324,53 +319,13 @@ impl Reader {
         self.alter(names, "DDL has changed it").await
     }
 
-    /// When the open transaction committed.
-    fn second(&self) -> u64 {
-        self.output.start.as_ref().map_or(0, |start| start.micros / 1_000_000)
-    }
-
-    fn ddl_of_record(&self, statement: &Statement) -> Option<Ddl> {
-        let (ddl, names) = match statement {
-            Statement::Drops(names) => (Ddl::Drop, &names[..]),
-            Statement::Changes(names) => (Ddl::Change, &names[..]),
-            Statement::Rebuilds(names, _) | Statement::RenamesColumns(names, _) => (Ddl::Other, &names[..]),
-            Statement::Renames(pairs, _) => (Ddl::Other, pairs.as_flattened()),
-            Statement::CreatesIfAbsent(name) | Statement::Truncate(name) => {
-                (Ddl::Other, std::slice::from_ref(name))
-            }
-            Statement::Unknown => return Some(Ddl::Other),
-            _ => return None,
-        };
-        let record = RecordTable::named(&self.options.database);
-        names
-            .iter()
-            .any(|(database, table)| *table == record.name && self.tables.is_in(&record, database))
-            .then_some(ddl)
-    }
-
-    /// A table that only a wildcard matches may be one tenant's, whose restore is no reason to stop the others.
+    /// Only the loss of our own record counts. A dump of the app's tables may be a nightly import.
     fn ensure_is_no_reload(&self, statement: &Statement) -> Result<()> {
-        let record = RecordTable::named(&self.options.database);
-        // `DROP TABLE IF EXISTS` is logged for an absent table too.
-        let may_exist = |name: &&TableName| {
-            self.tables.settled(name).is_some()
-                || self.tables.unsettled().contains(name)
-                    && !self.progress.state().departures.is_dropped(name)
-        };
-        let mut named = self.tables.wanted.names.iter().filter(may_exist);
+        let record = TableName { schema: self.options.database.clone(), name: RECORD_TABLE.into() };
         let dropped = match statement {
             Statement::DropsToLoad(names) => {
-                let names = self.tables.names(names.clone());
-                named
-                    .chain([&record])
-                    .find(|it| names.contains(it))
-                    .map(|it| format!("{it} was dropped in a dump's `sql_mode`"))
-            }
-            Statement::Drops(names) if self.output.shared_place.record_past().is_loading(self.second()) => {
-                let names = self.tables.names(names.clone());
-                named
-                    .find(|it| names.contains(it))
-                    .map(|it| format!("{it} was dropped after {record} was made again"))
+                let is_replaced = self.tables.names(names.clone()).contains(&record);
+                is_replaced.then(|| format!("{record} was dropped in a dump's `sql_mode`"))
             }
             Statement::DropDatabase(database) => {
                 self.tables.is_in(&record, database).then(|| format!("database {database} was dropped"))
@@ -400,7 +355,7 @@ impl Reader {
     }
 
     fn note_ddl(&mut self, names: &[TableName]) {
-        let second = self.second();
+        let second = self.output.start.as_ref().map_or(0, |start| start.micros / 1_000_000);
         for name in names.iter().filter(|name| self.tables.is_followed(name)) {
             self.output.shared_place.place_mut().unlogged.note_ddl(name, second);
         }

@@ -56,15 +56,6 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
             LEFT JOIN pg_publication_rel r ON r.prrelid = c.oid AND r.prpubid = p.oid
             WHERE c.relkind IN ('r', 'p', 'f', 'v', 'm') AND c.relpersistence <> 't' AND c.oid >= 16384) it) AS relations,
-       -- Any role sees these two columns of any session.
-       EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE application_name = 'pg_restore'
-                  AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())) AS is_being_restored,
-       (SELECT coalesce(json_agg(ARRAY[relation, oldest]::int8[]), '[]') FROM (
-            SELECT relation, min(dependent) AS oldest FROM (
-                SELECT confrelid, oid FROM pg_constraint WHERE contype = 'f' AND conrelid <> confrelid
-                UNION ALL SELECT refobjid, r.oid FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid
-                WHERE r.oid >= 16384 AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class) it (relation, dependent)
-            GROUP BY relation) it) AS oldest_dependents,
        (SELECT json_object_agg(nspname, oid::int8) FROM pg_namespace) AS schemas,
        (SELECT coalesce(json_agg(it ORDER BY child, inhseqno), '[]') FROM (
             SELECT inhrelid::int8 AS child, inhparent::int8 AS parent, inhseqno, xmin::text AS version,
@@ -98,8 +89,7 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
             WHERE version <> known) it) AS attributes,
        (SELECT coalesce(json_agg(it), '[]') FROM (
             SELECT i.indrelid::int8 AS relation, (i.indkey::int2[])[0:i.indnkeyatts - 1] AS columns,
-                   (SELECT oid::int8 FROM pg_constraint WHERE conrelid = i.indrelid AND contype = 'p') AS primary_key,
-                   i.xmin::text::int8 AS writer
+                   (SELECT oid::int8 FROM pg_constraint WHERE conrelid = i.indrelid AND contype = 'p') AS primary_key
             FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid
             WHERE i.indrelid = ANY ($relations) AND i.indisvalid AND i.indimmediate
               AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END) it) AS keys

@@ -30,8 +30,6 @@ pub(super) struct PublicationRow {
     options: RowVersion,
     omitted_actions: Vec<String>,
     relations: Vec<RelationRow>,
-    is_being_restored: bool,
-    oldest_dependents: Vec<(Oid, Oid)>,
     schemas: BTreeMap<String, Oid>,
     links: Vec<LinkRow>,
     pub unsettled: Vec<Edit>,
@@ -134,7 +132,6 @@ struct KeyRow {
     relation: Oid,
     columns: Vec<i16>,
     primary_key: Option<Oid>,
-    writer: u32,
 }
 
 pub(super) struct PgCatalog<'c> {
@@ -419,25 +416,10 @@ impl<'c> PgCatalog<'c> {
                 .filter_map(|it| it.renamed_by().map(|_| (it.oid, it.name.schema.clone())))
                 .collect(),
             created_by: self.relations.values().filter_map(|it| Some((it.oid, it.marks[0]?))).collect(),
-            is_being_restored: self.publication.is_being_restored,
-            oldest_dependents: self.publication.oldest_dependents.iter().copied().collect(),
-            keyed_later: self
-                .keys
-                .values()
-                .filter(|it| self.is_added_later(it))
-                .map(|it| it.relation)
-                .collect(),
             recent_transactions: self.publication.recent_transactions,
             relations: watched.into_iter().chain(types.composites()).collect(),
             as_of,
         }
-    }
-
-    fn is_added_later(&self, key: &KeyRow) -> bool {
-        let Some(constraint) = key.primary_key else { return false };
-        let next_table = self.relations.range(key.relation..).nth(1).map(|(&oid, _)| oid);
-        self.relations.get(&key.relation).is_some_and(|it| it.marks[0] != Some(key.writer))
-            || next_table.is_some_and(|it| it < constraint)
     }
 
     /// The tables that it is a partition of or inherits from, nearest first.
