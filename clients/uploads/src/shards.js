@@ -1,5 +1,7 @@
 // Whether a database is one of several shards. Its tables cannot show that, but the record that bucketsync keeps in it does.
 
+import { trial } from './postgres.js';
+
 /** @import { PoolClient, QueryResult } from 'pg' */
 
 /** The record is a large object in this range, which anyone may read. An earlier revision may follow its first line. */
@@ -11,9 +13,12 @@ const IS_SHARD = `SELECT EXISTS (
 export const NEEDS_IS_HOME =
   'This database is a shard, so a row that it lacks may live on another. Give Uploads the option `isHome`';
 
-/** @param {PoolClient} postgres */
+/**
+ * False if this role may not read the record, as where `lo_get` is revoked. One database must need no further grant.
+ * @param {PoolClient} postgres
+ */
 export async function isShard(postgres) {
-  /** @type {QueryResult<{ isShard: boolean }>} */
-  const { rows } = await postgres.query(IS_SHARD);
-  return rows[0].isShard;
+  /** @type {QueryResult<{ isShard: boolean }> | undefined} */
+  const result = await trial(postgres, () => postgres.query(IS_SHARD));
+  return result?.rows[0].isShard ?? false;
 }

@@ -236,12 +236,12 @@ test("a deletion that reaches a tenant's old shard stays queued", async () => {
 
 test('a shard whose backend lacks `isHome` confirms no deletion of a row that is not there', async () => {
   const { sql, backend, write, send } = await field(JOBS);
-  const record = (slot: string) =>
-    sql(`SELECT lo_put(3036676100, 0, 'powersync_bucketsync 0000000000000001{"slot":${slot}}\n')`);
+  const record = (fields: string) =>
+    sql(`SELECT lo_put(3036676100, 0, 'powersync_bucketsync 0000000000000001{${fields}}\n')`);
   await sql(
     `SELECT lo_create(3036676100), lo_create(3036676200); GRANT SELECT ON LARGE OBJECT 3036676100 TO PUBLIC`,
   );
-  await record('{"Made":{"history":1,"is_shard":true}}');
+  await record('"slot":"TornDown","is_shard":true');
   await expect(backend().check()).rejects.toThrow('isHome');
   expect(await send(write('DELETE', 'a'))).toBeNull();
   const again = { device: 'other', sequence: 1, writes: [write('DELETE', 'b'), write('DELETE', 'a')] };
@@ -250,8 +250,15 @@ test('a shard whose backend lacks `isHome` confirms no deletion of a row that is
   expect(await backend({ isHome: () => true }).store('ann', again)).toMatchObject({ refusal: null });
 
   // The longer revision still follows this one.
-  await record('"TornDown"');
+  await record('"is_shard":false');
   expect(await send(write('DELETE', 'a'))).toBeNull();
+});
+
+test('one database needs no right to read large objects', async () => {
+  const { sql, backend, write, send } = await field(JOBS);
+  await sql('REVOKE EXECUTE ON FUNCTION lo_get(oid) FROM PUBLIC');
+  await backend().check();
+  expect(await send(write('DELETE', 'missing'))).toBeNull();
 });
 
 test("0.5.0's tables upgrade in place, and its receipts and stamps still count", async () => {

@@ -456,7 +456,13 @@ streams:
 /// The package `bucketsync-uploads` looks for these words.
 #[tokio::test]
 async fn the_record_of_a_shard_says_that_it_is_one() {
-    let (_cluster, all) = fleet(1).await;
+    let (cluster, all) = fleet(1).await;
     let sql = r#"SELECT encode(lo_get(oid), 'escape') ~ '^[a-z0-9_]*bucketsync .*[,{]"is_shard":true' FROM pg_largeobject_metadata"#;
     assert_eq!(all.each_ref().map(|it| it.sql(sql).unwrap()), ["f", "t", "t"]);
+
+    // A removed shard still lacks the other's rows.
+    cluster.node(0).admin(&["sources", "remove", "s2", "--yes"]).await.unwrap();
+    let record = "SELECT split_part(encode(lo_get(oid), 'escape'), chr(10), 1) FROM pg_largeobject_metadata";
+    let torn_down = async || all[2].sql(record).ok().filter(|it| it.contains("TornDown"));
+    assert!(wait_for("the teardown", torn_down).await.unwrap().contains(r#""is_shard":true"#));
 }

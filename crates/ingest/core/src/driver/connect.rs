@@ -122,9 +122,12 @@ impl Driver {
     async fn resume(&self, approach: &mut dyn Approach, facts: &SourceFacts) -> Result<Following> {
         let known = &self.known();
         // So even empty disks can miss our slot.
-        let made = LastSlot::Made { dataset: known.dataset, is_shard: known.is_shard };
+        let made = LastSlot::Made { dataset: known.dataset };
         if known.slot.is_some() && record::last_slot(&facts.record)? != Some(made) {
             record::write_last_slot(approach.control(), &self.claim, made).await?;
+        }
+        if known.slot.is_some() && record::is_shard(&facts.record)? != known.is_shard {
+            record::write_is_shard(approach.control(), &self.claim, known.is_shard).await?;
         }
         let (tables, wanted) = self.decide(|it| {
             let tables = it.tables().with_parked().filter(|_| known.cursor.is_some());

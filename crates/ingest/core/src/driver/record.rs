@@ -24,6 +24,8 @@ const WRITE_CEILING_FIELD: &str = "write_ceiling";
 /// Only release 0.4 writes it.
 const USER_CEILINGS_FIELD: &str = "user_write_ceilings";
 const SLOT_FIELD: &str = "slot";
+/// The package `bucketsync-uploads` reads it. It outlasts a teardown, since a removed shard still lacks the others' rows.
+const SHARD_FIELD: &str = "is_shard";
 
 #[derive(Deserialize)]
 struct Owner {
@@ -91,6 +93,14 @@ pub fn last_slot(record: &ControlRecord) -> Result<Option<LastSlot>> {
 
 pub async fn write_last_slot(control: &dyn ControlStore, claim: &Claim, slot: LastSlot) -> Result {
     update(control, claim, SLOT_FIELD, |_| Ok(slot)).await.map(drop)
+}
+
+pub fn is_shard(record: &ControlRecord) -> Result<bool> {
+    Ok(record.get(SHARD_FIELD)?.unwrap_or(false))
+}
+
+pub async fn write_is_shard(control: &dyn ControlStore, claim: &Claim, is_shard: bool) -> Result {
+    update(control, claim, SHARD_FIELD, |_| Ok(is_shard)).await.map(drop)
 }
 
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {

@@ -78,9 +78,6 @@ pub enum LastSlot {
     Made {
         #[serde(rename = "history")] // Its stored name.
         dataset: u64,
-        /// Whether another source has a tag of this one's. The package `bucketsync-uploads` reads it.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        is_shard: bool,
     },
     TornDown,
 }
@@ -99,7 +96,7 @@ pub fn expected_slot(
     let later =
         found.filter(|it| it.dataset == dataset && logged.is_some_and(|logged| it.serial > logged.serial));
     match (ours, last_slot) {
-        (Some(_), Some(LastSlot::Made { dataset: maker, .. })) if maker == dataset && later.is_some() => {
+        (Some(_), Some(LastSlot::Made { dataset: maker })) if maker == dataset && later.is_some() => {
             later.and_then(recorded)
         }
         (_, Some(LastSlot::TornDown)) | (None, None) => None,
