@@ -238,6 +238,8 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Starting only on evidence](decisions/restores/starting-only-on-evidence.md) | Current |
 | [A source is read only on proof](decisions/restores/a-source-is-read-only-on-proof.md) | Current |
 | [Inferences, and a write that follows the last change](decisions/restores/inferences-and-follow-ups.md) | Current |
+| [A config of 0.5.0 on empty disks, beside a MySQL that keeps no record](decisions/restores/a-start-that-nothing-remembers.md) | Current |
+| [A dump is not guessed from what happens to the app's tables](decisions/restores/no-guessing-of-dumps.md) | Current |
 
 ### The archive: decisions
 
@@ -285,6 +287,8 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [One wait for a commit](decisions/load/one-wait-for-a-commit.md) | Current |
 | [What a live update still costs](decisions/load/what-a-live-update-still-costs.md) | Current |
 | [What downloads know to be superseded](decisions/load/what-downloads-know-to-be-superseded.md) | Current |
+| [A cheaper reconnect](decisions/load/a-cheaper-reconnect.md) | Current |
+| [Who goes first on a full node](decisions/load/who-goes-first-on-a-full-node.md) | Current |
 
 ### The protocol and clients: decisions
 
@@ -352,6 +356,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Testing a Helm chart with no container runtime](decisions/operating/a-chart-without-a-cluster.md) | Current |
 | [Ephemeral replicas](decisions/operating/ephemeral-replicas.md) | Current |
 | [Cutting a silent node's streams](decisions/operating/cutting-a-silent-nodes-streams.md) | Current |
+| [A balancer in a herd](decisions/operating/a-balancer-in-a-herd.md) | Current |
 
 ### Tests: decisions
 
@@ -418,6 +423,9 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [What joins and midnights still cost](measurements/what-joins-still-cost.md) | Current |
 | [A lost zone and a capped disk in the benchmark](measurements/a-lost-zone-and-a-capped-disk-in-the-benchmark.md) | Current |
 | [At the limits of 0.5.1](measurements/at-the-limits-of-0-5-1.md) | Current |
+| [A lost zone on one machine](measurements/a-lost-zone-on-one-machine.md) | Current |
+| [One node's share, beside 0.5.0](measurements/one-nodes-share-of-0-5-1.md) | Current |
+| [The fleet of 0.5.1](measurements/the-fleet-of-0-5-1.md) | Current |
 
 ## Bugs
 
@@ -563,6 +571,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A wildcard for the schema reached MySQL's own tables](bugs/mysql/bug-a-wildcard-reached-the-password-hashes.md) | Fixed | 0.5.1 |
 | [Purged commits that had no GTID never arrived](bugs/mysql/bug-purged-commits-with-no-gtid-were-lost.md) | Fixed | 0.5.1 |
 | [A swap of columns under another table name lifted a mask](bugs/mysql/swap-under-another-name-lifted-a-mask.md) | Fixed | 0.5.1 |
+| [A MySQL shard's new table sent the values that another shard had renamed](bugs/mysql/bug-a-shards-new-table-lifted-a-mask.md) | Fixed | |
 
 ### MongoDB: bugs
 
@@ -651,7 +660,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`teardown --config` could drop the slots of shards that were still in use](bugs/several-sources/bug-teardown-by-file-dropped-live-shards-slots.md) | Fixed | 0.5.1 |
 | [Every MySQL shard was matched by the first shard's collation](bugs/several-sources/bug-shards-took-the-first-shards-collation.md) | Fixed | 0.5.1 |
 | [A misspelt home holds the other tenants that its commit has moved](bugs/several-sources/bug-a-misspelt-home-holds-its-commits-other-tenants.md) | Open | |
-| [A tenant's move writes old rows over a repair](bugs/several-sources/bug-a-repair-beside-moves-fails-one-seed.md) | Open | |
+| [A tenant's move writes old rows over a repair](bugs/several-sources/bug-a-repair-beside-moves-fails-one-seed.md) | Fixed | |
 
 ### Schema changes: bugs
 
@@ -681,6 +690,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [An id that was made of the key sent a masked value](bugs/schema-changes/bug-an-id-of-a-key-sent-a-masked-value.md) | Fixed | 0.5.1 |
 | [Ids that `*` made of keys collided between partitions](bugs/schema-changes/bug-ids-of-keys-collided-between-partitions.md) | Fixed | 0.5.1 |
 | [On MySQL, one ALTER that renames a key's column and shifts it holds tablets, and the advised deploy renames every row](bugs/schema-changes/bug-mysql-rename-of-a-shifted-key-holds.md) | Fixed | 0.5.1 |
+| [On MySQL, a swap of two key columns' names gave rows each other's ids](bugs/schema-changes/bug-mysql-key-swap-changed-the-ids.md) | Fixed | |
 
 ### Queries: bugs
 
@@ -764,6 +774,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A number and its string split a group on MongoDB](bugs/queries/bug-a-number-and-its-string-split-a-group.md) | Open | |
 | [A deploy followed a parent's collation without asking](bugs/queries/bug-a-parents-collation-changed-with-no-question.md) | Fixed | 0.5.1 |
 | [Eight rare values differed from the source](bugs/queries/bug-rare-values-differed-from-the-source.md) | Fixed | 0.5.1 |
+| [New seeds found ten more forms, most of them casts on MySQL](bugs/queries/bug-what-new-seeds-found-in-the-third-pass.md) | Fixed | |
 
 ### Deploys: bugs
 
@@ -799,6 +810,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The dry run counted no loss for a deploy that empties a renamed table](bugs/deploys/bug-the-dry-run-counted-a-renamed-table-as-empty.md) | Open | |
 | [The dry run counted a new shard's copies of rows as gains](bugs/deploys/bug-the-dry-run-counted-a-shards-copies-as-gains.md) | Fixed | 0.5.1 |
 | [The dry run missed new ids, and the release of a column that a pending mask kept back](bugs/deploys/bug-the-dry-run-gave-star-every-column.md) | Fixed | 0.5.1 |
+| [On MongoDB, `*` sent a new field that a pending deploy omits](bugs/deploys/bug-a-pending-deploy-leaked-a-new-field.md) | Fixed | |
 
 ### Holds and timed grants: bugs
 
@@ -926,8 +938,10 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A whole dump still took commits back with no `adopt`: on MySQL, and in two ordinary setups of Postgres](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
 | [bucketsync could release a commit that waited for a synchronous standby](bugs/restores/bug-a-wildcard-released-a-commit-that-asked-to-wait.md) | Fixed | 0.5.1 |
 | [An `adopt` that had not been taken up held for any later server of the same name](bugs/restores/bug-adopt-held-for-a-later-restore.md) | Fixed | 0.5.1 |
-| [Three new seeds with disasters fail](bugs/restores/bug-three-new-seeds-with-disasters.md) | Open | |
+| [Three new seeds with disasters fail](bugs/restores/bug-three-new-seeds-with-disasters.md) | Fixed | |
 | [Old disks resumed from a slot that had been made again on a restored source](bugs/restores/bug-old-disks-resumed-on-an-adopted-source.md) | Fixed | 0.5.1 |
+| [Whole dumps still passed for migrations, on all three databases](bugs/restores/bug-dumps-that-passed-for-migrations.md) | Fixed | |
+| [Imports, seed scripts and `OPTIMIZE TABLE` passed for dumps](bugs/restores/bug-imports-and-upkeep-passed-for-dumps.md) | Fixed | |
 
 ### The archive: bugs
 
@@ -996,6 +1010,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The upgrade from 0.4.1 held tablets for a whole comparison, although no key had changed](bugs/upgrades/bug-upgrade-held-tablets-whose-keys-were-unchanged.md) | Fixed | 0.5.1 |
 | [The upgrade kept rows that a cast of `char(n)` had let through](bugs/upgrades/bug-upgrade-kept-rows-of-old-casts.md) | Fixed | 0.5.1 |
 | [The upgrade from 0.4.1 renames two kinds of bucket](bugs/upgrades/bug-upgrade-renames-two-kinds-of-bucket.md) | Open | |
+| [The last old node refuses tablets while it drains](bugs/upgrades/bug-the-last-old-node-refuses-while-it-drains.md) | Open | |
 
 ### Load and memory: bugs
 
@@ -1011,6 +1026,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [One user's devices took every stream of a node](bugs/load/bug-one-user-took-every-connection.md) | Fixed | 0.5.1 |
 | [One user's waiting snapshot requests took a node past its budget](bugs/load/bug-waiting-snapshots-outgrew-the-budget.md) | Fixed | 0.5.1 |
 | [Waiting write checkpoints took the places of streams](bugs/load/bug-waiting-write-checkpoints-took-the-streams-places.md) | Fixed | 0.5.1 |
+| [A link that slowed got no limit](bugs/load/bug-a-link-that-slowed-got-no-limit.md) | Fixed | |
+| [Reconnects in a loop starved returning tablets](bugs/load/bug-reconnects-starved-returning-tablets.md) | Fixed | |
 
 ### The protocol and clients: bugs
 
@@ -1037,6 +1054,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [An urgent bucket overwrote the last query's row in the stock SDK, for good](bugs/serving/bug-an-urgent-bucket-overwrote-the-last-querys-row.md) | Fixed | 0.5.1 |
 | [A subscription that was too large took others down with it](bugs/serving/bug-a-large-subscription-failed-others.md) | Fixed | 0.5.1 |
 | [The leads on serving of 0.5.0](bugs/serving/the-leads-on-serving-of-0-5-0.md) | Fixed | 0.5.1 |
+| [HAProxy gave up a herd's handshakes](bugs/serving/bug-haproxy-gave-up-a-herds-handshakes.md) | Fixed | |
+| [HAProxy's retries found no node](bugs/serving/bug-haproxy-retries-found-no-node.md) | Fixed | |
+| [HAProxy's script took down the servers of other backends](bugs/serving/bug-haproxy-took-down-other-backends-servers.md) | Fixed | |
 
 ### Write checkpoints: bugs
 
@@ -1056,6 +1076,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Beside two Postgres primaries, a write was confirmed and missing](bugs/write-checkpoints/bug-two-primaries-confirmed-unread-writes.md) | Fixed | 0.5.1 |
 | [Other users' write checkpoints passed the answer to a repeated request](bugs/write-checkpoints/bug-repeated-request-is-passed-by-other-users.md) | Fixed | 0.5.1 |
 | [Following "Move to another server" confirmed writes that the nodes had not read](bugs/write-checkpoints/bug-the-move-runbook-confirmed-unread-writes.md) | Fixed | 0.5.1 |
+| [After a loss of the disks, returning tablets were refused while write checkpoints were withheld](bugs/write-checkpoints/bug-returning-tablets-were-refused-after-lost-disks.md) | Fixed | |
 
 ### Uploads: bugs
 
@@ -1089,6 +1110,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A write that always timed out blocked its queue](bugs/uploads/bug-a-write-that-always-times-out-blocked-its-queue.md) | Fixed | 0.5.1 |
 | [The uploads' schema took a database's default rights, and its names](bugs/uploads/bug-the-schema-took-a-databases-defaults-and-names.md) | Fixed | 0.5.1 |
 | [A device's own trigger dropped its edit](bugs/uploads/bug-a-devices-own-trigger-dropped-its-edit.md) | Fixed | 0.5.1 |
+| [The package's test for a shard threw on a hardened database, and forgot a removed shard](bugs/uploads/bug-the-test-for-a-shard-threw-or-forgot.md) | Fixed | |
 
 ### Tokens and revocations: bugs
 
