@@ -76,6 +76,6 @@ That is a debug build on a busy machine. An update of 1% of those rows uploaded 
 
 - Nothing larger was run. At a billion rows and 25,000 changes a second, catching up with Postgres needs most of the row index: 66 GB, or nine minutes of a
   default cloud volume, by arithmetic. Serving the archive's checkpoint meanwhile would serve access that may have been revoked.
-- One repair in the lost stretch spoils the sum for every later checkpoint. A sum for each definition would confine that.
+- One repair in the lost stretch spoils the sum for every later checkpoint. [Sums for cohorts of definitions](../../bugs/archive/bug-a-bulk-job-defeats-the-archive.md) have since confined that.
 
 Later entries: [who uploads the image](who-uploads-the-image.md), [the time to serve](time-to-serve-after-a-restore.md) and [the simulation](../tests/simulating-disasters.md).

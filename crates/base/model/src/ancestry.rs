@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Malformed;
-use crate::{BatchBuilder, Change, OpId, Row};
+use crate::{BatchBuilder, Change, Cohorts, OpId, Row};
 
 pub const ANCESTRY_BUCKET: &str = "!ancestry[]";
 
@@ -51,6 +51,8 @@ pub enum AncestryEntry {
         after: OpId,
     },
     Replay(Replay),
+    /// The replay proves nothing about the buckets of other cohorts.
+    PartialReplay(Cohorts, Replay),
 }
 
 /// What a cold start has proven about the ops that it lost, by reading the same commits again.
@@ -85,7 +87,7 @@ pub struct Ancestry {
     /// The last id of each earlier branch.
     ends: BTreeMap<Branch, OpId>,
     doubted_after: Option<OpId>,
-    replays: Vec<Replay>,
+    replays: Vec<(Cohorts, Replay)>,
 }
 
 impl Ancestry {
@@ -97,7 +99,8 @@ impl Ancestry {
                 (self.current, self.began) = (branch, id);
             }
             AncestryEntry::Doubt { after } => self.doubted_after = Some(after.min(self.unmarked_through())),
-            AncestryEntry::Replay(replay) => self.replays.push(replay),
+            AncestryEntry::Replay(replay) => self.replays.push((Cohorts::ALL, replay)),
+            AncestryEntry::PartialReplay(cohorts, replay) => self.replays.push((cohorts, replay)),
         }
     }
 
@@ -121,12 +124,11 @@ impl Ancestry {
         Some(if branch == Branch::default() { end.min(self.unmarked_through()) } else { end })
     }
 
-    /// The replay that accounts for a lost id, if the tablet's bookmark is [shared through](Self::shared_through) that much. The
-    /// bookmark of a later branch counts too, since it was given only beside positions that had been judged.
-    pub fn replay_of(&self, id: OpId, shared_through: OpId) -> Option<Replay> {
-        self.replays
-            .iter()
-            .copied()
+    /// The replay that accounts for a bucket at a lost id, if the tablet's bookmark is [shared through](Self::shared_through) that much.
+    /// The bookmark of a later branch counts too, since it was given only beside positions that had been judged.
+    pub fn replay_of(&self, bucket: &str, id: OpId, shared_through: OpId) -> Option<Replay> {
+        let own = self.replays.iter().filter(|(cohorts, _)| cohorts.has_bucket(bucket));
+        own.map(|(_, replay)| *replay)
             .find(|it| it.after <= shared_through && it.after < id && id <= it.lost_through)
     }
 
@@ -164,6 +166,16 @@ mod tests {
             Ok(AncestryEntry::Fork { branch: Branch(u128::MAX), after: OpId(7) })
         );
         assert_eq!(decode(r#"{"doubt":{"after":7}}"#), Ok(AncestryEntry::Doubt { after: OpId(7) }));
+        let [after, lost_through, touched_after, touched_through] = [2, 3, 1, 9].map(OpId);
+        assert_eq!(
+            decode(
+                r#"{"partial_replay":[5,{"after":2,"lost_through":3,"touched_after":1,"touched_through":9}]}"#
+            ),
+            Ok(AncestryEntry::PartialReplay(
+                Cohorts::from_iter([0, 2]),
+                Replay { after, lost_through, touched_after, touched_through }
+            ))
+        );
         assert!(decode(r#"{"other":{}}"#).is_err());
     }
 }

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Reader, put_bytes, put_varint};
 use crate::{
-    Catalog, Change, Digest, Holds, Op, OpId, Replaced, Revocations, Row, WriteFloor, is_internal_bucket,
+    Catalog, Change, CohortSums, Digest, Holds, Op, OpId, Replaced, Revocations, Row, WriteFloor,
+    is_internal_bucket,
 };
 
 const PLAIN: u8 = 1;
@@ -200,13 +201,13 @@ pub struct BatchBuilder {
     op_count: u32,
     events: Vec<Event>,
     ops: Vec<u8>,
-    bucket_sum: u64,
+    bucket_sums: CohortSums,
 }
 
 impl BatchBuilder {
     /// Begins a batch whose first op has the id that follows `after`. See [`Batch::after`].
     pub fn new(after: OpId) -> Self {
-        Self { after, op_count: 0, events: Vec::new(), ops: Vec::new(), bucket_sum: 0 }
+        Self { after, op_count: 0, events: Vec::new(), ops: Vec::new(), bucket_sums: CohortSums::default() }
     }
 
     /// Makes room for ops of this many bytes.
@@ -218,7 +219,7 @@ impl BatchBuilder {
     pub fn push(&mut self, bucket: &str, change: Change, row: &Row, digest: Digest) -> OpId {
         self.op_count += 1;
         if !is_internal_bucket(bucket) {
-            self.bucket_sum = self.bucket_sum.wrapping_add(xxhash_rust::xxh3::xxh3_64(bucket.as_bytes()));
+            self.bucket_sums.add_op(bucket);
         }
         let (id, out) = (self.last_id(), &mut self.ops);
         out.push(match change {
@@ -254,9 +255,9 @@ impl BatchBuilder {
         self.op_count
     }
 
-    /// The sum of the hashes of the ops' bucket names. It leaves out the two kinds that no commit writes and no tablet holds.
-    pub fn bucket_sum(&self) -> u64 {
-        self.bucket_sum
+    /// They leave out the two kinds of bucket that no commit writes and no tablet holds.
+    pub fn bucket_sums(&self) -> &CohortSums {
+        &self.bucket_sums
     }
 
     pub fn size(&self) -> usize {

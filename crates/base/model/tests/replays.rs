@@ -149,7 +149,8 @@ impl World {
         );
 
         let judged = if design == Design::IgnoredAim { self.position } else { self.aim };
-        let replay = ancestry.replay_of(id(judged), ancestry.shared_through(Branch::default()).unwrap());
+        let replay =
+            ancestry.replay_of("any[]", id(judged), ancestry.shared_through(Branch::default()).unwrap());
         let is_marked = self.wal.contains(&Record::Marker(self.log.len(), counts(&self.log)));
         for bucket in [0, 1] {
             let is_untouched = |it: Replay| {

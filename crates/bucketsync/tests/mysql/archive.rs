@@ -64,7 +64,7 @@ async fn rows_sent_ahead_of_the_archive(has_record: bool, lost: &str) -> u64 {
     device.sync(&cluster, &mysql).await;
     if has_record {
         let checkpoint = device.tablet.checkpoint().unwrap();
-        let marked = "CAST(SUBSTRING_INDEX(SUBSTRING_INDEX(fields, ' ', -3), ' ', 1) AS UNSIGNED)";
+        let marked = "CAST(SUBSTRING_INDEX(SUBSTRING_INDEX(fields, ' ', 7), ' ', -1) AS UNSIGNED)";
         let marked = async || {
             mysql
                 .sql(&format!("SELECT {marked} FROM _bucketsync WHERE id = 2"))

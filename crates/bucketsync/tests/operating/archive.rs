@@ -201,6 +201,97 @@ streams:
     assert_no_fault(&device);
 }
 
+/// The lost log skips the bulk change of a row that a later commit has overtaken, and a replay does not. The insert keeps
+/// the lost ops of the readings from adding up to just those of the backfill.
+/// Returns how many rows Ada is sent again, beyond the three notices. None of her jobs and her five readings was written.
+async fn lose_a_bulk_job() -> u64 {
+    let (bucket, postgres) = (Bucket::folder(), postgres());
+    postgres
+        .sql(
+            "CREATE TABLE readings (id int PRIMARY KEY, owner text, title text);
+             INSERT INTO readings SELECT n, CASE WHEN n <= 5 THEN 'ada' ELSE 'bo' END, 'old' FROM generate_series(1, 150000) n",
+        )
+        .unwrap();
+    // Only a commit that Postgres sends in pieces is spooled, and so can be set aside.
+    postgres.sql("ALTER SYSTEM SET logical_decoding_work_mem = '1MB'; SELECT pg_reload_conf()").unwrap();
+    let cluster = bucket.builder(&postgres, 1).start().await.unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let readings = "  readings:
+    parameters: SELECT request.user_id() AS owner
+    data: [SELECT * FROM readings WHERE owner = bucket.owner]\n";
+    node.deploy(&(rules_with_notices() + readings)).await.unwrap();
+    device.sync(node, &postgres).await;
+    await_marker(&cluster).await;
+    await_archive(&cluster).await;
+
+    bucket.set_away(true);
+    // So the stream has the second commit right behind the first.
+    node.pause_and_wait().unwrap();
+    postgres
+        .sql(
+            "BEGIN; UPDATE readings SET title = 'backfilled' WHERE id > 5; COMMIT;
+             BEGIN; UPDATE readings SET title = 'edited' WHERE id = 150000; INSERT INTO readings VALUES (0, 'bo', 'new');
+             UPDATE notices SET title = 'new' WHERE id = 1; COMMIT",
+        )
+        .unwrap();
+    node.resume().unwrap();
+    let mut connection = device.sync(node, &postgres).await;
+    while device.titles("notices")["1"] != "new" {
+        device.complete(&mut connection).await.unwrap();
+    }
+    let before = device.tablet.counters().puts;
+    drop(connection);
+    await_marker(&cluster).await;
+    node.wipe().unwrap();
+    bucket.set_away(false);
+    start_again(node).await;
+    let sent = rows_sent(&mut device, node, &postgres).await - before;
+    assert_eq!((device.titles("readings").len(), &*device.titles("notices")["1"]), (5, "new"));
+    assert_no_fault(&device);
+    sent - 3
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_bulk_job_costs_no_bucket_of_other_tables() {
+    let sent = lose_a_bulk_job().await;
+    assert!(sent <= 5, "{sent} rows were sent again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: her five readings were sent again")]
+async fn known_issue_a_lost_bulk_job_resets_the_untouched_buckets_of_its_table() {
+    let sent = lose_a_bulk_job().await;
+    assert!(sent != 5, "known issue: her five readings were sent again");
+    assert_eq!(sent, 0);
+}
+
+/// The rewrite's rows are in no commit, and the source has the old ones again by the time of the replay.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_repair_costs_the_buckets_of_its_table_and_no_others() {
+    let bucket = Bucket::folder();
+    let (cluster, postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let rewrite =
+        |case| postgres.sql(&format!("ALTER TABLE notices ALTER title TYPE text USING {case}(title)"));
+    let mut connection = device.sync(node, &postgres).await;
+    bucket.set_away(true);
+    rewrite("upper").unwrap();
+    while device.titles("notices")["1"] != "ONE" {
+        device.complete(&mut connection).await.unwrap();
+    }
+    let before = device.tablet.counters().puts;
+    drop(connection);
+    await_marker(&cluster).await;
+    node.wipe().unwrap();
+    rewrite("lower").unwrap();
+
+    bucket.set_away(false);
+    start_again(node).await;
+    assert_eq!(rows_sent(&mut device, node, &postgres).await - before, 3);
+    assert_eq!(device.titles("notices")["1"], "one");
+    assert_no_fault(&device);
+}
+
 /// As when the folder is not mounted yet, or the prefix is mistyped.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_archive_starts_no_new_cluster_until_the_old_is_torn_down() {

@@ -50,7 +50,7 @@ impl History {
         let doubted = positions.iter().zip(&mut verdicts).filter(|(_, counts)| !**counts);
         let replayed: Vec<_> = doubted
             .filter_map(|(it, counts)| {
-                Some((it, counts, provenance.replay_of(it.after, &self.ancestry, &snapshot)?))
+                Some((it, counts, provenance.replay_of(it, &self.ancestry, &snapshot)?))
             })
             .collect();
         if !replayed.is_empty() {
@@ -144,12 +144,19 @@ impl Provenance {
     }
 
     /// For a position that it does not vouch for: the replay by which it counts after all, unless that touched its bucket.
-    fn replay_of(&self, position: WireId, ancestry: &Ancestry, snapshot: &CheckpointGuard) -> Option<Replay> {
-        let (_, place) = self.bookmark?;
+    fn replay_of(
+        &self,
+        bucket: &BucketPosition,
+        ancestry: &Ancestry,
+        snapshot: &CheckpointGuard,
+    ) -> Option<Replay> {
+        let ((_, place), position) = (self.bookmark?, bucket.after);
         if position.tag() == Era(0) {
-            return ancestry.replay_of(position.op(), self.shared_through);
+            return ancestry.replay_of(&bucket.name, position.op(), self.shared_through);
         }
-        ancestry.replay_of(place.aim, self.shared_through).filter(|_| self.shares(position.op(), snapshot))
+        ancestry
+            .replay_of(&bucket.name, place.aim, self.shared_through)
+            .filter(|_| self.shares(position.op(), snapshot))
     }
 
     /// Whether a tablet at this position holds what this history would have sent it.

@@ -52,9 +52,9 @@ struct Content {
 impl Content {
     fn encode(&self) -> String {
         let committed = self.committed.map(|(dataset, id)| format!(" {dataset} {}", id.0));
-        let rolling_sum = self
-            .rolling_sum
-            .map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
+        let rolling_sum = self.rolling_sum.map(|(of, it)| {
+            format!(" {of} {} {} {} c{}", it.checkpoint.0, it.position.0, it.sum, it.cohorts)
+        });
         let returning = self.returning.iter().map(|it| format!(" s{it}"));
         let rest: String = committed.into_iter().chain(rolling_sum).chain(returning).collect();
         format!("{} {} {}{rest}", self.nonce, self.number, self.sent.as_micros())
@@ -63,12 +63,17 @@ impl Content {
     fn decode(bytes: &[u8]) -> Option<Self> {
         let words = str::from_utf8(bytes).ok()?.split(' ');
         let returning = words.clone().filter_map(|it| it.strip_prefix('s')?.parse().ok()).collect();
+        // Release 0.5.0 sent none, which is as if they had just begun.
+        let cohorts = words.clone().find_map(|it| it.strip_prefix('c')?.parse().ok()).unwrap_or_default();
         let mut words = words.map(|word| word.parse::<u64>().ok());
         let mut next = || words.next().flatten();
         let (nonce, number, sent) = (next()?, next()?, Duration::from_micros(next()?));
         let committed = next().zip(next().map(OpId));
         let mut rolling_sum = || {
-            Some((next()?, SumMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()? }))
+            Some((
+                next()?,
+                SumMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()?, cohorts },
+            ))
         };
         Some(Self { nonce, number, sent, committed, rolling_sum: rolling_sum(), returning })
     }

@@ -84,12 +84,17 @@ impl Recorder {
         state.identity.confirmed_incarnation = Some(self.incarnation);
         let lost_before = state.identity.recorded.loss.decide();
         let needs_bookmarks = state.identity.recorded.logged_reservations().doubts > 0;
-        for replay in state.identity.recorded.lost_stretches.take_proven() {
+        let proven = state.identity.recorded.lost_stretches.take_proven();
+        if proven.iter().any(|it| matches!(it, AncestryEntry::PartialReplay(..))) {
+            tracing::info!(
+                "some lost changes cannot be read again as they were made, so tablets that had those download the streams concerned again"
+            );
+        } else if !proven.is_empty() {
             tracing::info!(
                 "the lost changes have been read again, so tablets keep the buckets that had none"
             );
-            writer.extend_ancestry(AncestryEntry::Replay(replay));
         }
+        proven.into_iter().for_each(|it| writer.extend_ancestry(it));
         let incarnation =
             if needs_bookmarks { fenced_incarnation(self.incarnation) } else { self.incarnation };
         writer.event(Event::ConfirmIncarnation { incarnation, lost_before });

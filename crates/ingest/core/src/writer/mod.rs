@@ -33,7 +33,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_model::{AncestryEntry, BatchBuilder, Catalog, Event, Holds, OpId, Revocations};
+use bucketsync_model::{AncestryEntry, BatchBuilder, Catalog, CohortSums, Event, Holds, OpId, Revocations};
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
 use bucketsync_source_api::Position;
 use rand::Rng;
@@ -99,7 +99,7 @@ pub struct Writer {
     closed_progress: Progress,
     committed_id: OpId,
     sum_mark: Option<SumMark>,
-    waypoints: Waypoints,
+    waypoints: Option<Box<Waypoints>>,
     closed_at: Instant,
     checkpoint_interval: Duration,
     busy_interval: Duration,
@@ -150,7 +150,8 @@ impl Writer {
     ) -> Result<Self> {
         let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
         let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
-        let begin = || RollingSum { sum: rng.random(), committed: OpId::ZERO };
+        let begin =
+            || RollingSum { sum: rng.random(), cohorts: CohortSums::default(), committed: OpId::ZERO };
         let rolling_sum = options.archive_wal_bytes.map(|_| progress.rolling_sum.unwrap_or_else(begin));
         let (is_new, mut state) = (state.is_none(), state.unwrap_or_else(|| State::new(rng)));
         let names =
@@ -187,7 +188,7 @@ impl Writer {
             closed_progress: progress,
             committed_id: progress.last_id,
             sum_mark: None,
-            waypoints: Waypoints::default(),
+            waypoints: None,
             closed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
             busy_interval: options.busy_checkpoint_interval,

@@ -1,9 +1,10 @@
 //! Keeps the sum by which a [replay](crate::identity::LostStretches) is compared with a log that was lost.
 
+use bucketsync_model::Cohorts;
 use bucketsync_source_api::Position;
 
 use super::Writer;
-use crate::identity::{RollingSum, SumMark, Waypoints};
+use crate::identity::SumMark;
 
 impl Writer {
     /// Of the last checkpoint that this term has closed.
@@ -14,25 +15,32 @@ impl Writer {
     /// Call it where a lost log may have had a checkpoint, before or within the transaction that commits there.
     pub fn note_waypoint(&mut self, commit: Position) {
         let stretches = &self.state.identity.recorded.lost_stretches;
-        let Some(RollingSum { sum, .. }) = self.progress.rolling_sum.filter(|_| !stretches.is_empty()) else {
-            self.waypoints = Waypoints::default();
+        let Some(closed) = self.progress.rolling_sum.as_ref().filter(|_| !stretches.is_empty()) else {
+            self.waypoints = None;
             return;
         };
-        let (sum, last_id) = (sum.wrapping_add(self.batch.bucket_sum()), self.batch.last_id());
-        self.waypoints.push(commit, sum, last_id);
-        if let Some((incarnation, checkpoint)) = stretches.expected_at(sum) {
-            self.state_mut().identity.recorded.lost_stretches.note_match(incarnation, checkpoint, last_id);
+        let (sums, last_id) = (closed.plus(self.batch.bucket_sums()), self.batch.last_id());
+        self.waypoints.get_or_insert_default().push(commit, &sums, last_id);
+        if let Some((incarnation, checkpoint)) = stretches.expected_at(sums.sum) {
+            self.state_mut().identity.recorded.lost_stretches.note_match(
+                incarnation,
+                checkpoint,
+                Cohorts::ALL,
+                last_id,
+            );
         }
     }
 
     /// The stream has brought a marker of that incarnation.
     pub fn compare_rolling_sum(&mut self, incarnation: u64, mark: SumMark) {
         if self.state.identity.recorded.lost_stretches.is_of(incarnation)
-            && let Some(replayed) = self.waypoints.find(mark)
+            && let (Some(waypoints), Some(ours)) = (&mut self.waypoints, &self.progress.rolling_sum)
+            && let Some((cohorts, replayed)) = waypoints.find(&mark, ours)
         {
             self.state_mut().identity.recorded.lost_stretches.note_match(
                 incarnation,
                 mark.checkpoint,
+                cohorts,
                 replayed,
             );
         }
@@ -42,7 +50,7 @@ impl Writer {
     pub(super) fn extend_rolling_sum(&mut self, publishes: bool) {
         let checkpoint = self.next_id();
         let Some(rolling_sum) = &mut self.progress.rolling_sum else { return };
-        rolling_sum.sum = rolling_sum.sum.wrapping_add(self.batch.bucket_sum());
+        *rolling_sum = rolling_sum.plus(self.batch.bucket_sums());
         // Before its first session, a cold start has yet to note what the last incarnation had committed.
         if self.intakes.first().is_reviewed {
             rolling_sum.committed = self.committed_id;
@@ -52,6 +60,7 @@ impl Writer {
                 checkpoint,
                 position: self.intakes.first().progress.position,
                 sum: rolling_sum.sum,
+                cohorts: rolling_sum.cohorts,
             });
         }
     }
