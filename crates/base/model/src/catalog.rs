@@ -44,6 +44,10 @@ pub struct Fit {
     /// The tags under which the config reads MongoDB, whose keys tell true from 1. It has a bit for each of the config's tags, in the
     /// order of their names.
     pub document_tags: u64,
+    /// On MongoDB, the part of a bucket's name that says whether a denial's field is NULL is 1 or 0, as release 0.4.1 spelt it.
+    /// That changes no row. It only lets a cluster which began with that release keep its buckets.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub numbers_null_flags: bool,
     /// A JSON member of any other source meets a request as text.
     pub has_text_members: bool,
     /// Where a match takes rows away, a request's text also matches the number that it starts with, or else 0, and a JSON member
@@ -77,6 +81,13 @@ impl Fit {
         self.document_tags != 0
     }
 
+    /// With the spelling that the buckets of the config in service have.
+    #[must_use]
+    pub fn following(self, active: Option<&Catalog>) -> Self {
+        let are_numbered = active.is_some_and(|it| it.fit.numbers_null_flags || !it.fit.has_booleans());
+        Self { numbers_null_flags: are_numbered && self.has_booleans(), ..self }
+    }
+
     /// What a config needs whose sources need these two.
     #[must_use]
     pub fn beside(mut self, other: &Self) -> Self {
@@ -100,6 +111,7 @@ impl Fit {
         Self {
             has_ascii_case: self.has_ascii_case || other.has_ascii_case,
             document_tags: self.document_tags | other.document_tags,
+            numbers_null_flags: self.numbers_null_flags || other.numbers_null_flags,
             has_text_members: self.has_text_members || other.has_text_members,
             compares_as_mysql: self.compares_as_mysql || other.compares_as_mysql,
             matches_by_type: self.matches_by_type || other.matches_by_type,

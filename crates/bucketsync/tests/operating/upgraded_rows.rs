@@ -6,11 +6,20 @@ use std::time::Duration;
 use bucketsync_testkit::{Cluster, MongoDb, MySql, Postgres, Source, TokenSigner, wait_for};
 use itertools::Itertools;
 use mongodb::bson::doc;
+use mongodb::bson::oid::ObjectId;
 
 use crate::support::{BINARY, Device};
 
 /// What the leader logs when it holds a table's readers for a copy.
 const HELD: &str = "urgency=Repair";
+
+fn config(queries: &[&str]) -> String {
+    let streams = queries
+        .iter()
+        .enumerate()
+        .map(|(nth, it)| format!("  s{nth}:\n    auto_subscribe: true\n    query: {it}\n"));
+    format!("config: {{edition: 3}}\nstreams:\n{}", streams.format(""))
+}
 
 /// One node, and Ada's tablet.
 struct Site(Cluster, Device);
@@ -18,12 +27,7 @@ struct Site(Cluster, Device);
 impl Site {
     /// `release` is the variable that names the program.
     async fn start(release: &str, source: &impl Source, queries: &[&str]) -> Self {
-        let streams = queries
-            .iter()
-            .enumerate()
-            .map(|(nth, it)| format!("  s{nth}:\n    auto_subscribe: true\n    query: {it}\n"));
-        let config = format!("config: {{edition: 3}}\nstreams:\n{}", streams.format(""));
-        let cluster = Cluster::builder(BINARY, source, &config).voters(1).build().unwrap();
+        let cluster = Cluster::builder(BINARY, source, &config(queries)).voters(1).build().unwrap();
         cluster.node(0).set_binary(std::env::var(release).unwrap().into());
         cluster.node(0).start().unwrap();
         cluster.wait_ready().await.unwrap();
@@ -67,14 +71,17 @@ impl Site {
         rows.into_iter().map(|(table, ids)| (table, ids.iter().sorted().join(" "))).collect()
     }
 
+    fn buckets(&self) -> Vec<String> {
+        self.1.tablet.buckets().map(|it| it.0.to_owned()).sorted().collect()
+    }
+
     /// The tablet is not held, keeps its buckets, and is sent no row.
     async fn assert_upgrade_goes_unnoticed(&mut self) {
-        let buckets = |site: &Self| site.1.tablet.buckets().map(|it| it.0.to_owned()).sorted().collect_vec();
-        let before = (self.ids(), buckets(self));
+        let before = (self.ids(), self.buckets());
         assert!(!before.0.is_empty());
         let log = self.upgrade().await;
         assert!(!log.contains(HELD), "{log}");
-        assert_eq!((self.sync().await, (self.ids(), buckets(self))), (0, before));
+        assert_eq!((self.sync().await, (self.ids(), self.buckets())), (0, before));
     }
 }
 
@@ -172,6 +179,92 @@ async fn documents_hold_their_readers_after_the_last_release_only_if_a_key_is_a_
             site.assert_upgrade_goes_unnoticed().await;
         }
     }
+}
+
+/// The two releases spell the names of these buckets differently.
+async fn a_denial_of_documents_keeps_its_buckets(release: &str) {
+    const POSTS: &str = "SELECT _id AS id FROM posts WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id()) \
+        AND NOT EXISTS (SELECT 1 FROM blocks WHERE blocks.user_id = auth.user_id() AND blocks.author = posts.author)";
+    let server = MongoDb::start().await.unwrap();
+    let app = server.database().await.unwrap();
+    let (blocks, posts) = (app.collection("blocks"), app.collection("posts"));
+    app.collection("members").insert_one(doc! {"user_id": "ada", "crew": "north"}).await.unwrap();
+    blocks.insert_one(doc! {"user_id": "ada", "author": "bo"}).await.unwrap();
+    let post = |id: &str, author: Option<&str>| doc! {"_id": id, "crew": "north", "author": author};
+    posts
+        .insert_many([post("a", Some("bo")), post("b", Some("cy")), post("c", Some("di")), post("d", None)])
+        .await
+        .unwrap();
+    let mut site = Site::start(release, &server, &[POSTS]).await;
+    let before = site.buckets();
+    site.upgrade().await;
+    assert_eq!((site.sync().await, &*site.ids()["posts"], &site.buckets()), (0, "b c d", &before));
+
+    let edited = config(&[POSTS, "SELECT _id AS id FROM members WHERE user_id = 'nobody'"]);
+    site.0.node(0).deploy(&edited.replace("edition: 3", "edition: 3, matches: source")).await.unwrap();
+    assert_eq!((site.sync().await, &*site.ids()["posts"]), (0, "b c d"), "the next deploy renames them");
+
+    posts.insert_many([post("e", None), post("f", Some("ed")), post("g", Some("bo"))]).await.unwrap();
+    blocks.insert_one(doc! {"user_id": "ada", "author": "cy"}).await.unwrap();
+    site.0.node(0).admin(&["verify"]).await.unwrap();
+    assert_eq!((site.sync().await, &*site.ids()["posts"]), (2, "c d e f"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB, and the program of the last release, which RELEASE names"]
+async fn a_denial_of_documents_keeps_the_buckets_of_the_last_release() {
+    a_denial_of_documents_keeps_its_buckets("RELEASE").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn a_denial_of_documents_keeps_the_buckets_of_release_0_5_0() {
+    a_denial_of_documents_keeps_its_buckets("RELEASE_0_5_0").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+#[should_panic(expected = "known issue: the bucket was renamed")]
+async fn known_issue_a_member_that_is_a_number_renames_its_bucket_of_the_last_release() {
+    let postgres = postgres(
+        r#"CREATE TABLE jobs (id int PRIMARY KEY, meta jsonb); INSERT INTO jobs VALUES (1, '{"org": 7}')"#,
+    );
+    let query = "SELECT * FROM jobs WHERE meta ->> 'org' = auth.parameter('org')";
+    let mut site = Site::start("RELEASE", &postgres, &[query]).await;
+    let mut claims = TokenSigner::claims("ada", Duration::from_secs(3600));
+    claims["org"] = 7.into();
+    site.1 = Device::with_token(site.0.signer().sign(&claims));
+    assert_eq!(site.sync().await, 1);
+    site.upgrade().await;
+    let sent = site.sync().await;
+    assert_eq!(site.ids()["jobs"], "1");
+    assert!(sent == 0, "known issue: the bucket was renamed");
+}
+
+/// To MongoDB, a string is not the ObjectId that it spells.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
+#[should_panic(expected = "known issue: the string still matches")]
+async fn known_issue_a_config_of_release_0_5_0_keeps_its_earlier_matches() {
+    let query =
+        "SELECT _id AS id FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())";
+    let (server, crew) = (MongoDb::start().await.unwrap(), ObjectId::from_bytes([7; 12]));
+    let app = server.database().await.unwrap();
+    app.collection("members").insert_one(doc! {"user_id": "ada", "crew": crew}).await.unwrap();
+    let jobs = [doc! {"_id": "a", "crew": crew}, doc! {"_id": "b", "crew": crew.to_hex()}];
+    app.collection("jobs").insert_many(jobs).await.unwrap();
+    let mut site = Site::start("RELEASE_0_5_0", &server, &[query]).await;
+    site.upgrade().await;
+    site.sync().await;
+    let upgraded = site.ids()["jobs"].clone();
+    site.0
+        .node(0)
+        .deploy(&config(&[query]).replace("edition: 3", "edition: 3, matches: source"))
+        .await
+        .unwrap();
+    site.sync().await;
+    assert_eq!(site.ids()["jobs"], "a");
+    assert!(upgraded != "a b", "known issue: the string still matches");
 }
 
 #[tokio::test(flavor = "multi_thread")]

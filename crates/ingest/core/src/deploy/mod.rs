@@ -259,7 +259,7 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
-            let plan = self.seal(writer, self.fit(plan));
+            let plan = self.seal(writer, self.fit(writer, plan));
             self.replace_plan(writer, &plan);
             return Ok(());
         }
@@ -426,7 +426,7 @@ impl Deploys {
     ) -> Result<DeployReply, Refusal> {
         let plan = admission::compile(&writer.state().configs, config, meaning)?;
         leave_out_unfit_sources(writer, &plan);
-        let plan = self.seal(writer, self.fit(plan));
+        let plan = self.seal(writer, self.fit(writer, plan));
         SourceRules::admit(writer.state(), &self.rules, &plan)?;
         let mut warnings =
             admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;

@@ -9,9 +9,9 @@ use crate::state::State;
 use crate::writer::Writer;
 
 impl Deploys {
-    pub(super) fn fit(&self, plan: Plan) -> Plan {
+    pub(super) fn fit(&self, writer: &Writer, plan: Plan) -> Plan {
         match &self.schema {
-            Some(schema) => schema.fitted(plan),
+            Some(schema) => schema.fitted(plan, writer.state().configs.active.as_ref()),
             None => plan,
         }
     }
@@ -24,14 +24,18 @@ impl Deploys {
         }) {
             return None;
         }
-        let fit = self.schema.as_ref()?.best_fit(self.rules.unfitted_pending_plan()?);
+        let fit =
+            self.schema.as_ref()?.best_fit(self.rules.unfitted_pending_plan()?).following(active.as_ref());
         (fit != pending.fit).then(|| unfitted(pending))
     }
 
     /// The active config's fit, and whatever more its tables have come to need. An earlier release may have known one kind of fit and not another.
     fn fit_for_active(&self, active: &Catalog) -> Fit {
         let described = self.schema.as_ref().zip(self.rules.unfitted_active_plan());
-        described.map_or_else(|| active.fit.clone(), |(schema, plan)| schema.best_fit(plan).with(&active.fit))
+        described.map_or_else(
+            || active.fit.clone(),
+            |(schema, plan)| schema.best_fit(plan).following(Some(active)).with(&active.fit),
+        )
     }
 
     pub(super) fn has_outgrown_fit(&self, writer: &Writer) -> bool {

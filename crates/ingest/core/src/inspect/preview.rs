@@ -112,7 +112,10 @@ impl Inspector {
         }
         drop(wanting);
         let schemas = Schemas { each: state.sources.map_ids(|id| described[id.nth()].clone()), layout };
-        let new = schemas.fitted(admission::replan(&state.configs, &schemas, &new).unwrap_or(new));
+        let new = schemas.fitted(
+            admission::replan(&state.configs, &schemas, &new).unwrap_or(new),
+            state.configs.active.as_ref(),
+        );
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Fit, Layout};
+use bucketsync_model::{Catalog, Fit, Layout};
 use bucketsync_rules::{Plan, SourceTable, TablePattern};
 use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
@@ -79,8 +79,8 @@ impl Schemas {
         fits.iter().fold(Fit::default(), Fit::beside)
     }
 
-    pub fn fitted(&self, plan: Plan) -> Plan {
-        let fit = self.best_fit(&plan);
+    pub fn fitted(&self, plan: Plan, active: Option<&Catalog>) -> Plan {
+        let fit = self.best_fit(&plan).following(active);
         plan.fitted(fit)
     }
 }

@@ -68,6 +68,7 @@ impl Plan {
             canonical: selection.canonical(),
             marks: selection.values().map(|it| (it.to_string(), it.marks())).collect(),
             reads_documents: self.reads_documents(selection),
+            numbered_flags: selection.numbered_flags.clone(),
             has_text_members: selection.matches_a_member() && self.has_text_members(selection),
         }
     }
@@ -79,5 +80,6 @@ struct Form {
     canonical: String,
     marks: BTreeSet<(String, Vec<Mark>)>,
     reads_documents: bool,
+    numbered_flags: Vec<usize>,
     has_text_members: bool,
 }

@@ -175,6 +175,7 @@ impl Plan {
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
             || self.has_source_matches() != earlier.has_source_matches()
                 && read().any(|it| definition.chooses_a_date_of(it))
+            || self.numbered_flags(definition) != earlier.numbered_flags(definition)
             || self.lookalikes(definition) != earlier.lookalikes(definition)
             || self.fit.has_simple_case != earlier.fit.has_simple_case
                 && (definition.changes_case() || definition.denies())
@@ -185,6 +186,12 @@ impl Plan {
             || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.modifier.has_ascii_case())
+    }
+
+    /// Which keys of this plan's definition with that fingerprint are flags that are spelt as numbers.
+    fn numbered_flags(&self, definition: &Definition) -> &[usize] {
+        let own = self.definitions.iter().find(|it| it.fingerprint == definition.fingerprint);
+        own.and_then(|it| it.selections.first()).map_or(&[], |it| &it.numbered_flags)
     }
 
     /// Which keys and results of this plan's definition with that fingerprint mark a lookalike, and which have both spellings.

@@ -107,6 +107,10 @@ fn call<'a, Leaf>(
             }
             other => Value::Text(text::of(far::as_text(other))),
         }),
+        Function::NumberOfBoolean => Ok(match arguments[0].eval_at(clock, read)? {
+            flag if Tagged::of(&flag).is_some_and(|it| it.tag == Tag::Boolean) => Tagged::remove(flag),
+            _ => Value::Null,
+        }),
         Function::NoBoolean => match arguments[0].eval_at(clock, read)? {
             flag if Tagged::of(&flag).is_some_and(|it| it.tag == Tag::Boolean) => Err(
                 "true or false is looked for in an array, where it would match 1 or 0; cast it to boolean",

@@ -192,6 +192,8 @@ functions! {
     TextOfElement = "text_of_element", Syntax;
     /// Its argument without its tag. It fails for a boolean.
     NoBoolean = "no_boolean", Syntax;
+    /// The 1 or 0 of a value that is tagged as a boolean, and NULL for any other.
+    NumberOfBoolean = "number_of_boolean", Syntax;
     /// MongoDB's `/`. It gives a real, unless an operand has more digits than that holds.
     Quotient = "quotient", Syntax;
     /// A test of two values with their tags, the same test without them, a collation's code, and the result for values that have no order.

@@ -315,6 +315,7 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 | Function::NumberOfUser
                 | Function::TextOfElement
                 | Function::NoBoolean
+                | Function::NumberOfBoolean
                 | Function::TaggedByShape,
                 comparison,
             ) => comparison[0].fmt(f),

@@ -8,7 +8,8 @@ use bucketsync_model::{Tag, Tagged};
 use crate::expr::json::Extract;
 use crate::expr::{Expr, Function as F, Polarity};
 use crate::leaves::{Document, Field};
-use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step, routed_mut};
+use crate::plan::selection::Selection;
+use crate::plan::{Definition, DefinitionKind, Denial, Input, Plan, Route, Slot, Step, routed_mut};
 use crate::typing::with_flag;
 
 impl Plan {
@@ -31,6 +32,30 @@ impl Plan {
             }
         }
         self.order_by_number_of_user();
+    }
+
+    /// Spells the flags of NULL in buckets' names as numbers, if the fit [says so](bucketsync_model::Fit::numbers_null_flags). Nothing but a
+    /// boolean is filed in such a part, and nothing else finds it, so each request gets the same rows in either spelling.
+    pub(crate) fn number_null_flags(&mut self) {
+        if !self.fit.numbers_null_flags {
+            return;
+        }
+        for index in 0..self.definitions.len() {
+            let Definition { kind, selections, .. } = &self.definitions[index];
+            let has_flag = |it: &Selection, nth| self.reads_documents(it) && it.has_null_flag(nth);
+            let keys =
+                selections.first().filter(|_| *kind == DefinitionKind::Data).map_or(0, |it| it.keys.len());
+            let flags =
+                Vec::from_iter((1..keys).filter(|&nth| selections.iter().all(|it| has_flag(it, nth))));
+            let grants = routed_mut(&mut self.streams, &mut self.tenants).flat_map(|it| &mut it.grants);
+            for Route { parameters, .. } in grants.filter(|it| it.definition == index).map(|it| &mut it.route)
+            {
+                for &nth in &flags {
+                    parameters[nth] = Expr::Call(F::NumberOfBoolean, vec![parameters[nth].clone()]);
+                }
+            }
+            self.definitions[index].selections.iter_mut().for_each(|it| it.numbered_flags.clone_from(&flags));
+        }
     }
 
     /// Queries read the user's id as text, which has no order beside a document's number. A `sub` that is a number has.
@@ -56,6 +81,18 @@ impl Plan {
         }
         let value = Expr::Call(F::NumberOfUser, vec![self.inputs[id].value.clone()]);
         self.inputs.extend(is_read.then_some(Input { value, is_expanded: false }));
+    }
+}
+
+impl Selection {
+    /// Whether this parameter of its buckets is `a IS NULL`, after `coalesce(a, 0)`. A denial that nodes work out adds those two.
+    fn has_null_flag(&self, nth: usize) -> bool {
+        let Some([Expr::Call(F::Coalesce, choices), Expr::Call(F::Is, sides)]) = self.keys.get(nth - 1..=nth)
+        else {
+            return false;
+        };
+        let are_keys_parameters = self.hops.is_empty() && self.role.is_none() && self.grouping.is_none();
+        are_keys_parameters && sides[1] == Expr::NULL && choices[..] == [sides[0].clone(), Expr::integer(0)]
     }
 }
 

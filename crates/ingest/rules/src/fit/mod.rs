@@ -49,6 +49,7 @@ impl Plan {
             collations: if follows_collations { self.collations_in(tables) } else { Default::default() },
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
             document_tags,
+            numbers_null_flags: false,
             has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
             compares_as_mysql: own().any(|it| self.should_compare_as_mysql(it, tables)),
             matches_by_type: document_tags != 0
@@ -97,6 +98,7 @@ impl Plan {
         if fit.has_booleans() {
             self.number_users_of_groups();
             self.keep_booleans_on_nodes();
+            self.number_null_flags();
         } else {
             self.change_routes(keep_booleans_of_elements);
         }

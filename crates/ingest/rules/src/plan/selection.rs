@@ -49,6 +49,8 @@ pub struct Selection {
     pub spellings: Spellings,
     /// For each value by which a denial finds its rows, whether it is a member that is filed under its text.
     pub is_found_by_text: Vec<bool>,
+    /// The keys that are flags of NULL, and that the fit [spells as numbers](bucketsync_model::Fit::numbers_null_flags).
+    pub numbered_flags: Vec<usize>,
 }
 
 /// The [collations that a query follows](crate::fit), with `None` for a value that is matched as it is. A list may end early.

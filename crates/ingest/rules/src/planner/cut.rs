@@ -125,6 +125,7 @@ impl Part {
             lookalikes: Default::default(),
             spellings: Default::default(),
             is_found_by_text: Vec::new(),
+            numbered_flags: Vec::new(),
         }
     }
 }

@@ -266,7 +266,13 @@ impl<'a> Binder<'a> {
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
         };
-        let keys = keys.iter().map(|key| self.condition(key));
+        let numbered = &self.selection.numbered_flags;
+        let keys = keys.iter().enumerate().map(|(nth, key)| match self.condition(key) {
+            it if numbered.contains(&nth) => {
+                Bound { expr: Expr::Call(Function::Untagged, vec![it.expr]), ..it }
+            }
+            it => it,
+        });
         let keys = keys
             .map(|it| if has_synced_keys { Bound { expr: as_synced(it.expr), ..it } } else { it })
             .collect();

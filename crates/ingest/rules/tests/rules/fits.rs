@@ -51,6 +51,28 @@ fn each_source_is_asked_for_a_claim_in_the_form_that_its_keys_have() {
     }
 }
 
+#[test]
+fn another_spelling_of_the_flags_of_null_rewrites_only_the_buckets_of_a_denial() {
+    let rewritten = |condition: &str| {
+        let streams = json!({"s": {"query": format!("SELECT id FROM t WHERE {condition}")}});
+        let config = json!({"config": {"edition": 3}, "streams": streams}).to_string();
+        let [typed, numbered] = [false, true].map(|numbers_null_flags| {
+            Plan::compile(&config).unwrap().fitted(Fit {
+                document_tags: 1,
+                numbers_null_flags,
+                ..Fit::default()
+            })
+        });
+        let tables = [table(ColumnType::Document)];
+        typed.definitions().iter().filter(|it| numbered.may_write_otherwise(&typed, it, &tables)).count()
+    };
+    assert_eq!(
+        rewritten("NOT EXISTS (SELECT 1 FROM blocks WHERE blocks.who = auth.user_id() AND blocks.a = t.a)"),
+        1
+    );
+    assert_eq!(rewritten("coalesce(a, 0) = auth.parameter('b') AND (a IS NULL) = auth.parameter('c')"), 0);
+}
+
 /// In mid-upgrade, a node of this release reads the lookups of a leader of 0.4.1, which has no row under a member's text.
 #[test]
 fn a_denial_finds_a_member_that_is_filed_only_under_its_number() {
