@@ -193,3 +193,24 @@ async fn known_issue_two_groups_with_one_id_leave_one_total_on_mongodb() {
     assert_eq!([joined("CAST(a AS text)"), shown("CAST(n AS text)")].map(total), [7, 7]);
     assert!([joined("a"), shown("n")].map(total).iter().all(|it| *it == 3 || *it == 4), "it is fixed");
 }
+
+/// With the join, 7 and "7" stay two groups, and the user is given both.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn known_issue_a_numeric_user_id_gets_the_last_rows_of_each_type_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let spelt = |id: i32| if id % 2 == 0 { Bson::from(7) } else { "7".into() };
+    let documents = (0..7).map(|id| doc! {"_id": id, "n": id, "a": spelt(id)});
+    collection.insert_many(documents.collect_vec()).await.unwrap();
+    let copied = copy(&server).await;
+    let served = |condition: &str| {
+        let query = format!("SELECT _id AS id FROM t WHERE {condition} ORDER BY n DESC LIMIT 2");
+        let claims = json!({"sub": 7}).as_object().unwrap().clone();
+        let request = Request { query, edition: Edition::Three, claims };
+        Service::new(&copied).serve(&request).expect(condition).rows.into_keys().join(" ")
+    };
+    assert_eq!(served("a = auth.user_id()"), "5 6");
+    let joined = "a = auth.user_id() AND a IN (SELECT o.a FROM t AS o WHERE o.n >= 0)";
+    assert_eq!(served(joined), "3 4 5 6", "it is fixed");
+}

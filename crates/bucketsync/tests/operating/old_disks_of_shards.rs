@@ -1,8 +1,11 @@
 //! The nodes' disks are lost or restored, and with them what has happened to a source other than the first.
 
-use bucketsync_testkit::{Node, wait_for};
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 use tempfile::TempDir;
 
+use crate::cold_starts::start_again;
 use crate::sharding::*;
 use crate::upgrade::copy;
 
@@ -106,4 +109,55 @@ async fn a_lost_deploy_can_be_made_again_although_a_removed_shard_is_no_longer_l
     await_report(node, "sync config 2 was deployed").await;
     node.deploy(&edited).await.unwrap();
     Watcher::new(&cluster, "ada").reach(node, &ALL_OLD[..2]).await;
+}
+
+/// Leaves the node stopped, with a log that has this shard as away.
+async fn stop_without(cluster: &Cluster, shard: &mut Postgres) {
+    Watcher::new(cluster, "ada").reach(cluster.node(0), ALL_OLD).await;
+    shard.crash().unwrap();
+    let is_away = async || cluster.node(0).log().contains("a source is away").then_some(());
+    wait_for("an absence", is_away).await.unwrap();
+    cluster.node(0).stop().await.unwrap();
+}
+
+/// The nodes find what they would find in the next test.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the start waits for the shard")]
+async fn known_issue_a_restart_of_the_directory_makes_a_start_wait_for_a_shard_that_was_down() {
+    let (cluster, [mut directory, _s1, mut s2]) = fleet(1).await;
+    let node = cluster.node(0);
+    stop_without(&cluster, &mut s2).await;
+    start_again(node).await;
+
+    node.stop().await.unwrap();
+    directory.stop().unwrap();
+    directory.restart().unwrap();
+    node.start().unwrap();
+    let is_served = tokio::time::timeout(Duration::from_secs(10), node.wait_ready()).await.is_ok();
+    s2.restart().unwrap();
+    Watcher::new(&cluster, "ada").reach(node, ALL_OLD).await;
+    assert!(is_served, "known issue: the start waits for the shard");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn images_of_the_directory_and_the_node_take_back_no_commit_of_a_shard_that_is_down() {
+    let (cluster, [mut directory, _s1, mut s2]) = fleet(1).await;
+    let (node, edited) = (cluster.node(0), [(1, "old"), (2, "old"), (3, "new"), (4, "new")]);
+    stop_without(&cluster, &mut s2).await;
+    let (disk, mut image) = (tempfile::tempdir().unwrap(), directory.snapshot().unwrap());
+    copy(&node.data_dir(), disk.path());
+    s2.restart().unwrap();
+    s2.sql("UPDATE jobs SET title = 'new'").unwrap();
+    node.start().unwrap();
+    Watcher::new(&cluster, "ada").reach(node, &edited).await;
+
+    restore(node, Some(&disk));
+    s2.crash().unwrap();
+    image.take_address_of(directory).unwrap();
+    node.start().unwrap();
+    assert!(tokio::time::timeout(Duration::from_secs(10), node.wait_ready()).await.is_err());
+    s2.restart().unwrap();
+    let mut ada = Watcher::new(&cluster, "ada");
+    ada.reach(node, &edited).await;
+    assert_eq!(ada.shown.len(), 1, "{:?}", ada.shown);
 }

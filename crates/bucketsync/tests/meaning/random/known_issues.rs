@@ -160,6 +160,12 @@ async fn a_grant_follows_the_collation_on_mysql() {
     .await;
 }
 
+/// The processor takes the count of 70 for 6.
+#[tokio::test]
+async fn known_issue_a_shift_by_a_claim_beyond_the_numbers_bits_gives_0() {
+    on_postgres("bigint | 64 | a = 1::bigint << (auth.parameter('n')::integer * 10) | missing 1").await;
+}
+
 /// A denial goes by the synced text, so that no spelling of a claim or a cast escapes it.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
