@@ -125,8 +125,6 @@ impl Node {
     /// Answers peers from now on, on the caller's runtime rather than on that of consensus.
     pub(super) fn answer_peers(self: &Arc<Self>) {
         let (node, runtime) = (self.clone(), Handle::current());
-        // The last node of an upgrade refers its tablets only while it hears that a peer is ready.
-        self.cluster.answer_any_release(Question::Report.encode());
         self.cluster.set_handler(Arc::new(move |question| {
             let node = node.clone();
             let task = runtime.spawn(async move {

@@ -223,11 +223,6 @@ impl Cluster {
         self.node.service.set_handler(Some(handler));
     }
 
-    /// Lets even an outdated peer make this one request of the handler, which must change nothing.
-    pub fn answer_any_release(&self, request: Bytes) {
-        self.node.service.open_question.get_or_init(|| request);
-    }
-
     /// Has the leader's handler answer `request`. It is handled at most once; the caller sets the time limit.
     pub async fn ask_leader(&self, request: Bytes) -> Result<Bytes, Error> {
         let body = within_limit(request)?;

@@ -1,7 +1,7 @@
 //! Answers requests, from peers and from this process.
 
 use std::net::IpAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -49,8 +49,6 @@ pub struct Service {
     pub revisions: Arc<Revisions>,
     pub tasks: Tasks,
     pub handler: Mutex<Option<Handler>>,
-    /// The one request for the handler that a peer of any release may make.
-    pub open_question: OnceLock<Bytes>,
 }
 
 impl Service {
@@ -216,9 +214,7 @@ impl peer::Service for Connection {
             }
         }
         request.caller().inspect(|caller| revisions.note_peer(caller, revision));
-        if !matches!(&request, Request::Ask { body, .. } if self.service.open_question.get() == Some(body)) {
-            revisions.check_call(revision, &request).map_err(Refusal::Invalid)?;
-        }
+        revisions.check_call(revision, &request).map_err(Refusal::Invalid)?;
         let replica = match &request {
             Request::Report { caller } if history.is_some() => caller.as_ref(),
             Request::StartCopy { caller, with_voter_part: false } => Some(caller),

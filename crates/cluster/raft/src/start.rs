@@ -350,7 +350,6 @@ pub fn start(
         known_replicas: known_replicas.clone(),
         tasks: tasks.clone(),
         handler: Default::default(),
-        open_question: Default::default(),
     });
 
     if let Some(endpoint) = endpoint {

@@ -6,8 +6,7 @@
 //! - A leader writes for the machine only once most voters run its revision. Until then it hands over if it can.
 //! - Its first entry is then a [gate](crate::packed::Data::Gate), which an older node cannot take. So an older voter lacks every
 //!   later entry, and Raft cannot elect it once the gate is committed. That holds whatever is done to the other voters.
-//! - A node that has passed a gate refuses every call of an older peer, and says why. It answers only
-//!   [one question](crate::Cluster::answer_any_release).
+//! - A node that has passed a gate refuses every call of an older peer, and says why.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

@@ -1,6 +1,5 @@
 //! Nodes of two releases in one cluster. They run one program here, and differ in the revision that they name.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -26,23 +25,6 @@ async fn await_outdated(nodes: &Nodes, at: usize) {
     nodes.waiting_for(at, "this node is too old; upgrade this node").await;
     eventually("the old node to fall out of sync", || (!*nodes.at(at).in_sync().borrow()).then_some(()))
         .await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_outdated_node_gets_an_answer_to_the_open_question_and_to_no_other() {
-    let mut nodes = Nodes::started(3, 0).await;
-    let [old, new, other] = nodes.by_role().await;
-    upgrade(&mut nodes, new).await;
-    upgrade(&mut nodes, other).await;
-    nodes.leader().await.1.hand_over_to(vec![nodes.nodes[new].name.clone()]);
-    await_outdated(&nodes, old).await;
-    let (at, _) = nodes.leader().await;
-    nodes.at(at).set_handler(Arc::new(|body| Box::pin(std::future::ready(body))));
-    nodes.at(at).answer_any_release("ready?".into());
-
-    let ask = async |question: &'static str| nodes.at(old).ask(&nodes.nodes[at].name, question.into()).await;
-    assert_eq!(ask("ready?").await.unwrap(), "ready?");
-    assert!(ask("deploy").await.unwrap_err().to_string().contains("upgrade this node"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
