@@ -8,4 +8,6 @@ A restart within one release refers about 710, and refuses none.
 **Cause,** by reading and from the node's log. The leader hands over, the new one writes the gate, and from then on the upgraded nodes refuse every call of an older one. That includes `Question::Report`,
 by which a draining node learns that a peer is ready. So it takes itself for the last node, and refuses where it would refer.
 
-**A fix to try.** The old code cannot change, so the gate would have to let that one question pass. Raft does not know what a question says, and `status` on an outdated node now gets its advice to upgrade from that same refusal.
+**What we tried** (767e842f). The old code cannot change, so the gate let that one question pass. But then every outdated node refers tablets for as long as it runs, where it had refused them.
+Two tests in last_release.rs failed on that, and they guard against an old node that serves a revoked user. A referral should send no row, but old code serves a referred tablet after all if it stays.
+We did not loosen those tests for a wait of 5 s, once an upgrade, so the change was undone. A new node cannot tell that an old one is draining.
