@@ -629,6 +629,51 @@ async fn a_config_that_is_being_replaced_sends_no_new_field_on_mongodb() {
     assert!(device.tablet.rows().all(|(_, data)| data.contains("pin")));
 }
 
+/// Release 0.5.0 has a pending deploy that narrows `*`. Returns the fields that a tablet's rows have once the upgrade has settled, if
+/// those of `while_stopped` are written before the new release starts.
+async fn fields_after_an_upgrade_during_a_deploy(while_stopped: Document) -> String {
+    let (server, app) = filled().await;
+    let (jobs, query) = (app.collection::<Document>("jobs"), "SELECT * FROM jobs WHERE crew = 'north'");
+    let cluster = Cluster::builder(BINARY, &server, &config(query)).voters(1).build().unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    node.set_binary(std::env::var("RELEASE_0_5_0").unwrap().into());
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    let listed = config(&query.replace('*', "_id AS id, title"));
+    let file = cluster.sync_config_path().with_extension("next");
+    std::fs::write(&file, format!("{listed}  later:\n    query: SELECT _id AS id FROM later\n")).unwrap();
+    node.admin(&["deploy", "--before-migration", file.to_str().unwrap()]).await.unwrap();
+    node.stop().await.unwrap();
+    if !while_stopped.is_empty() {
+        jobs.update_many(doc! {}, doc! {"$set": while_stopped}).await.unwrap();
+    }
+    node.set_binary(BINARY.into());
+    node.start().unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    // It waits for the copy that learns the names.
+    wait_for("a verification", async || node.admin(&["verify"]).await.ok()).await.unwrap();
+    jobs.update_many(doc! {}, doc! {"$set": {"title": "upgraded", "later": 1}}).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+    let fields =
+        |data| serde_json::from_str::<BTreeMap<String, serde_json::Value>>(data).unwrap().into_keys();
+    device.tablet.rows().map(|(_, data)| fields(data).join(" ")).unique().join(", ")
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn an_upgrade_during_a_deploy_takes_no_field_away_on_mongodb() {
+    let fields = fields_after_an_upgrade_during_a_deploy(doc! {}).await;
+    assert_eq!(fields, "_id crew private title");
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_field_that_comes_before_the_first_copy_ends_passes_for_an_old_one_on_mongodb() {
+    let fields = fields_after_an_upgrade_during_a_deploy(doc! {"title": "stopped", "pin": 3}).await;
+    assert!(!fields.contains("pin"), "known issue: {fields}");
+}
+
 /// Starts a node, dumps these collections, and has the tablet get a later job.
 async fn dumped(
     server: &MongoDb,

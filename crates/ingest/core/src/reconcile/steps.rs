@@ -564,10 +564,15 @@ impl Copies {
         }
         let tracked = writer.source_mut().tables.edit(table);
         let urgency = tracked.need_urgency();
+        let has_new_names = description.has_documents && tracked.field_names.complete();
         tracked.copied(&match extent {
             RowScope::Parts(heaps) => heaps.into_iter().collect(),
             _ => description.parts.iter().copied().collect(),
         });
+        // A `*` that is being replaced can now be limited to them.
+        if has_new_names && urgency > Some(CopyReason::Extend) && writer.state().configs.pending.is_some() {
+            writer.intake_mut().await_review();
+        }
         // The rows that the copy left to the stream are part of it.
         if let Some(urgency) = urgency {
             self.incomplete.raise(table, urgency);

@@ -12,9 +12,10 @@ const MAX_NAMES: usize = 2000;
 const MAX_NAME_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(transparent)]
 pub struct FieldNames {
     stored: BTreeSet<String>,
+    /// Whether a copy has met every document. Until then, a name that is missing may be an old one.
+    is_complete: bool,
     #[serde(skip)]
     noted: NotedFields,
 }
@@ -43,8 +44,15 @@ impl FieldNames {
         self.noted.clone()
     }
 
-    pub fn all(&self) -> impl Iterator<Item = String> {
-        self.stored.iter().cloned().chain(self.unstored())
+    /// `None` until they are complete.
+    pub fn all(&self) -> Option<impl Iterator<Item = String>> {
+        self.is_complete.then(|| self.stored.iter().cloned().chain(self.unstored()))
+    }
+
+    /// Every document has been met. Returns whether that is for the first time.
+    pub fn complete(&mut self) -> bool {
+        self.store();
+        !std::mem::replace(&mut self.is_complete, true)
     }
 
     pub fn has_unstored(&self) -> bool {
@@ -66,6 +74,6 @@ impl FieldNames {
 /// By what is stored.
 impl PartialEq for FieldNames {
     fn eq(&self, other: &Self) -> bool {
-        self.stored == other.stored
+        (&self.stored, self.is_complete) == (&other.stored, other.is_complete)
     }
 }

@@ -3,7 +3,8 @@
 //! A mask is often deployed just before the migration that brings its column. The active config serves until the copy has ended, and
 //! would send that column meanwhile. If the deploy is called off, the table is copied for the columns that were kept back.
 //!
-//! The columns of documents are the [fields that they have had](crate::table::FieldNames).
+//! The columns of documents are the [fields that they have had](crate::table::FieldNames). A limit that lacked an old one would
+//! take it from every row, so there is none until a copy has met them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,26 +18,32 @@ use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
 use crate::table::{Evolution, SyncedTable};
 
-/// The columns that each outgoing reader has been giving, by the names of the tables, of their roots and of its wildcards.
-pub struct Given(BTreeMap<(DefinitionId, TableName), BTreeSet<String>>);
+/// The columns that each outgoing reader has been giving, by the names of the tables, of their roots and of its wildcards. They are `None`
+/// where some are unknown.
+pub struct Given(BTreeMap<(DefinitionId, TableName), Option<BTreeSet<String>>>);
 
 impl Given {
     /// Call it before the tables are described again, since the migration may have run.
     pub fn by(tables: &Tables, rules: &Rules) -> Self {
-        let (outgoing, mut given) = (Outgoing::of(rules), BTreeMap::<_, BTreeSet<_>>::new());
+        let (outgoing, mut given) = (Outgoing::of(rules), BTreeMap::new());
         for (_, table) in tables.with_parked() {
             for reader in outgoing.readers(table) {
-                let described = || {
-                    table.description.as_deref().map(|it| names(it).chain(table.field_names.all()).collect())
-                };
-                let Some(columns) = table.evolution.outgoing_star(reader).cloned().or_else(described) else {
-                    continue;
+                let columns = match (table.evolution.outgoing_star(reader), table.description.as_deref()) {
+                    (Some(limit), _) => Some(limit.clone()),
+                    (None, Some(it)) if it.has_documents => {
+                        table.field_names.all().map(|fields| names(it).chain(fields).collect())
+                    }
+                    (None, Some(it)) => Some(names(it).collect()),
+                    (None, None) => continue,
                 };
                 for name in [table.name.clone(), table.root().clone()]
                     .into_iter()
                     .chain(outgoing.wildcards(reader, table))
                 {
-                    given.entry((reader, name)).or_default().extend(columns.iter().cloned());
+                    match (given.entry((reader, name)).or_insert(Some(BTreeSet::new())), &columns) {
+                        (Some(all), Some(columns)) => all.extend(columns.iter().cloned()),
+                        (all, _) => *all = None,
+                    }
                 }
             }
         }
@@ -48,16 +55,16 @@ impl Given {
         let outgoing = Outgoing::of(rules);
         limit_each(tables, "it gained a column during a deploy", |table| {
             let description = table.description.as_deref()?;
-            let limits = Vec::from_iter(outgoing.readers(table).map(|reader| {
+            let limits = Vec::from_iter(outgoing.readers(table).filter_map(|reader| {
                 let given = table.names().find_map(|name| self.0.get(&(reader, name.clone())));
                 let mut given =
-                    given.cloned().unwrap_or_else(|| self.for_new_table(reader, table, &outgoing, rules));
+                    given.cloned().unwrap_or_else(|| self.for_new_table(reader, table, &outgoing, rules))?;
                 if description.has_documents {
                     given.extend(
                         outgoing.sent_by_successors(table).into_iter().chain(["id", "_id"]).map(Into::into),
                     );
                 }
-                (reader, given)
+                Some((reader, given))
             }));
             if limits == table.evolution.outgoing_stars {
                 return None;
@@ -83,8 +90,8 @@ impl Given {
         table: &SyncedTable,
         outgoing: &Outgoing,
         rules: &Rules,
-    ) -> BTreeSet<String> {
-        let Some(description) = table.description.as_deref() else { return BTreeSet::new() };
+    ) -> Option<BTreeSet<String>> {
+        let description = table.description.as_deref()?;
         let relatives = outgoing.wildcards(reader, table).find_map(|it| self.0.get(&(reader, it)));
         let mut columns = relatives.cloned().unwrap_or_else(|| {
             let next = rules.bind_each(description, &Evolution::default());
@@ -94,13 +101,13 @@ impl Given {
                 next.flat_map(|(_, bound)| Vec::from_iter(bound.plain_columns())).reduce(|a, b| &a & &b);
             let key = description.identity.key().into_iter().flatten().copied();
             let named = sent.into_iter().flatten().chain(key).map(|it| description.columns[it].name.clone());
-            named.chain(["id".into()]).collect()
-        });
+            Some(named.chain(["id".into()]).collect())
+        })?;
         let masks = outgoing.successors.iter().flat_map(|it| it.masks());
         masks
             .filter(|it| it.name != "id" && reads(*it, description) && it.kind != MaskKind::Cast)
             .for_each(|it| _ = columns.remove(it.name));
-        columns
+        Some(columns)
     }
 }
 
