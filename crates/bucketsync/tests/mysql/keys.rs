@@ -65,6 +65,40 @@ async fn ids_outlast_a_swap_of_the_keys_names_on_mysql() {
     assert_keeps_ids("PRIMARY KEY (org, n)", &migrations).await;
 }
 
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn ids_outlast_a_swap_of_the_keys_names_under_another_name_of_the_table_on_mysql() {
+    let swap = "RENAME COLUMN org TO n, RENAME COLUMN n TO org";
+    let migrations = [
+        format!("RENAME TABLE jobs TO tmp; ALTER TABLE tmp {swap}; RENAME TABLE tmp TO jobs"),
+        format!(
+            "RENAME TABLE jobs TO x; DO sleep(3); RENAME TABLE x TO y; ALTER TABLE y {swap}, RENAME TO jobs"
+        ),
+        // This one does not come back.
+        format!(
+            "RENAME TABLE jobs TO old; CREATE TABLE jobs LIKE old; INSERT INTO jobs SELECT * FROM old; ALTER TABLE old {swap}"
+        ),
+    ];
+    assert_keeps_ids("PRIMARY KEY (org, n)", &migrations.each_ref().map(|it| &**it)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn ids_outlast_an_online_rename_after_a_logged_one_on_mysql() {
+    let online = |change: &str| {
+        format!(
+            "CREATE TABLE next LIKE jobs; ALTER TABLE next {change}; INSERT INTO next SELECT * FROM jobs;
+             RENAME TABLE jobs TO old, next TO jobs; DROP TABLE old"
+        )
+    };
+    let migrations = [
+        "ALTER TABLE jobs RENAME COLUMN n TO m".to_owned(),
+        online("RENAME COLUMN m TO k"),
+        format!("ALTER TABLE jobs RENAME COLUMN k TO p; {}", online("RENAME COLUMN p TO q")),
+    ];
+    assert_keeps_ids("PRIMARY KEY (org, n)", &migrations.each_ref().map(|it| &**it)).await;
+}
+
 /// The catalog is then just as after `MODIFY n … FIRST` and a key in the new order, which must keep the ids by their names.
 #[tokio::test]
 #[ignore = "needs MySQL"]

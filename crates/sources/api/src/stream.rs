@@ -120,6 +120,11 @@ pub enum Event {
         table: TableName,
         names: Vec<(String, Option<String>)>,
     },
+    /// Such a source sends this likewise, for any table, so that columns are followed while their table has another name.
+    TableRenamed {
+        old: TableName,
+        new: TableName,
+    },
     /// From [`emit_marker`](crate::ControlStore::emit_marker), perhaps another leader's. Outside a transaction it has no
     /// position, and `time` moves the clock of the rules as a commit does.
     Marker {

@@ -18,7 +18,7 @@ use crate::recorder::assume_loss;
 use crate::rows::layout::Layout;
 use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
-use crate::schema::ids::trace_key;
+use crate::schema::ids::{trace_key, trace_table};
 use crate::schema::{Judge, SchemaState, SourceSchema};
 use crate::stop::Result;
 use crate::table::{CopyReason, Description, Evolution, SyncedTable};
@@ -107,8 +107,10 @@ impl SchemaTracker for StreamTracker {
                 writer.source_mut().schema.masks.note_renames(table, &moved);
             }
             let statement = writer.progress().last_commit.map(|it| it.position);
-            let tables = writer.source_mut().tables.iter_mut().filter(|(_, it)| it.name == *table);
-            tables.for_each(|(_, it)| trace_key(it, statement, names));
+            let tables = writer.source_mut().tables.with_parked_mut();
+            tables.for_each(|(_, it)| trace_key(it, statement, table, names));
+        } else if let Event::TableRenamed { old, new } = event {
+            writer.source_mut().tables.with_parked_mut().for_each(|(_, it)| trace_table(it, old, new));
         }
         let Event::Declare { table, name, revision } = event else { return Declared::Nothing };
         if self.declared.get(table).is_some_and(|it| (&it.0, &it.1) == (name, revision)) {

@@ -8,12 +8,17 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IdRule(pub Vec<String>);
 
+/// Each rule as it was before the DDL, with the name that each of its columns has since, unless that column is dropped.
+type TracedRules = Vec<(TableName, IdRule, Vec<Option<String>>)>;
+
 /// What the stream has shown of the columns of a table's rules, in a source whose columns have no lasting numbers. The table's
 /// description may be ahead of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeyTrace {
-    /// Each rule as it was before the DDL, with the name that each of its columns has since, unless that column is dropped.
-    pub rules: Vec<(TableName, IdRule, Vec<Option<String>>)>,
+    pub rules: TracedRules,
+    /// The other name that the table has been given, and what `rules` becomes if it comes back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub away: Option<(TableName, TracedRules)>,
     /// The last statement that it covers, which a new leader may read again.
     pub through: Option<Position>,
     /// Whether a statement has renamed or dropped one of those columns.

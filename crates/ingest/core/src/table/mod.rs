@@ -209,7 +209,8 @@ impl SyncedTable {
     /// These heaps have been compared with a snapshot, and are right as of the stream's position. Any that the table has
     /// gained meanwhile are still to do.
     pub fn copied(&mut self, read: &BTreeSet<ObjectId>) {
-        self.field_names.store();
+        // The stream has passed all the DDL that the description shows.
+        self.evolution.key_trace = None;
         let Some(need) = self.need.take() else { return };
         let all = || self.description.iter().flat_map(|table| &table.parts).copied().collect();
         let left = &need.heaps.clone().unwrap_or_else(all) - read;

@@ -292,6 +292,9 @@ impl Reader {
             Statement::Renames(pairs, columns) => {
                 let (names, wanted) =
                     (self.rename_columns(pairs.concat(), columns), self.tables.wanted.clone());
+                for (old, new) in names.iter().cloned().tuples() {
+                    self.output.push(Out::TableRenamed { old, new });
+                }
                 self.edit_departures(|it| {
                     names.iter().tuples().for_each(|(old, new)| it.rename(old, new, &wanted))
                 });
@@ -337,10 +340,7 @@ impl Reader {
 
     fn rename_columns(&mut self, tables: Vec<Name>, names: ColumnNames) -> Vec<TableName> {
         let tables = self.tables.names(tables);
-        // A drop moves no values, so it matters only in a table that is read.
-        let matters =
-            |table: &&TableName| names.iter().any(|it| it.1.is_some() || self.tables.wanted.contains(table));
-        for table in tables.iter().filter(matters).collect_vec() {
+        for table in tables.iter().filter(|_| !names.is_empty()) {
             self.output.push(Out::ColumnsRenamed { table: table.clone(), names: names.clone() });
         }
         tables

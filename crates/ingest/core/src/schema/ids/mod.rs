@@ -28,7 +28,7 @@ use itertools::Itertools;
 use self::choice::Chooser;
 pub use self::clashes::findings;
 pub use self::memory::{IdMemory, IdRules};
-pub use self::renames::trace_key;
+pub use self::renames::{trace_key, trace_table};
 use super::served::hash_of;
 use crate::api::sources::SourceId;
 use crate::rows::outputs::Target;
@@ -103,7 +103,6 @@ impl<'r> IdReview<'r> {
     /// A table that an earlier release has served gets the rule that its rows have.
     pub fn begin(tables: &mut Tables, rules: &'r Rules) -> Self {
         let mut review = Self::of(rules);
-        tables.iter_mut().for_each(|(_, it)| renames::end_trace(it));
         for (id, SyncedTable { description, evolution, has_checked_ids, .. }) in tables.with_parked_mut() {
             let Some(table) = description else { continue };
             if !*has_checked_ids && evolution.id_rules.is_empty() {

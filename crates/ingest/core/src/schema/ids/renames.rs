@@ -6,32 +6,65 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_source_api::{Column, ColumnType, Position, Table};
+use bucketsync_source_api::{Column, ColumnType, Position, Table, TableName};
 use itertools::Itertools;
 
 use crate::table::{CopyReason, Evolution, IdRule, KeyTrace, SyncedTable};
 
-/// Takes note of a statement that has renamed or dropped columns. The table is then copied, and so is held until the stream has
-/// passed its description.
-pub fn trace_key(tracked: &mut SyncedTable, statement: Option<Position>, names: &[(String, Option<String>)]) {
-    if tracked.evolution.id_rules.iter().all(|it| it.1.is_column()) {
+/// Takes note of a statement that has renamed or dropped columns of the table which is called `altered` now.
+pub fn trace_key(
+    tracked: &mut SyncedTable,
+    statement: Option<Position>,
+    altered: &TableName,
+    names: &[(String, Option<String>)],
+) {
+    let is_away = is_away_as(tracked, altered);
+    let Some(trace) = (is_away || tracked.name == *altered).then(|| trace_of(tracked)).flatten() else {
         return;
-    }
-    end_trace(tracked);
-    let trace = begin_trace(&mut tracked.evolution);
+    };
     if std::mem::replace(&mut trace.through, statement) == statement {
         return;
     }
-    for column in trace.rules.iter_mut().flat_map(|it| &mut it.2) {
+    let (rules, mut has_moved) =
+        (trace.away.as_mut().filter(|_| is_away).map_or(&mut trace.rules, |it| &mut it.1), false);
+    for column in rules.iter_mut().flat_map(|it| &mut it.2) {
         if let Some((_, new)) =
             names.iter().find(|(old, _)| column.as_ref().is_some_and(|it| is_same_name(it, old)))
         {
-            (*column, trace.has_moved) = (new.clone(), true);
+            (*column, has_moved) = (new.clone(), true);
         }
     }
-    if trace.has_moved {
-        tracked.require(CopyReason::Repair, "a column of its key was renamed or dropped");
+    if has_moved && !is_away {
+        note_moved(tracked);
     }
+}
+
+/// What is done to a table under another name counts only if it comes back, since a new table may take its name instead.
+pub fn trace_table(tracked: &mut SyncedTable, old: &TableName, new: &TableName) {
+    let (is_away, name) = (is_away_as(tracked, old), tracked.name.clone());
+    let Some(trace) = (is_away || name == *old).then(|| trace_of(tracked)).flatten() else { return };
+    let rules = trace.away.take().filter(|_| is_away).map_or_else(|| trace.rules.clone(), |it| it.1);
+    if *new != name {
+        trace.away = Some((new.clone(), rules));
+    } else if rules != trace.rules {
+        trace.rules = rules;
+        note_moved(tracked);
+    }
+}
+
+fn is_away_as(tracked: &SyncedTable, name: &TableName) -> bool {
+    tracked.evolution.key_trace.iter().flat_map(|it| &it.away).any(|it| it.0 == *name)
+}
+
+/// The table is copied, and so is held until the stream has passed its description.
+fn note_moved(tracked: &mut SyncedTable) {
+    tracked.evolution.key_trace.iter_mut().for_each(|it| it.has_moved = true);
+    tracked.require(CopyReason::Repair, "a column of its key was renamed or dropped");
+}
+
+/// `None` if its ids are of no key. The DDL that begins a trace also has the table copied, and that copy ends the trace.
+fn trace_of(tracked: &mut SyncedTable) -> Option<&mut KeyTrace> {
+    tracked.evolution.id_rules.iter().any(|it| !it.1.is_column()).then(|| begin_trace(&mut tracked.evolution))
 }
 
 fn begin_trace(evolution: &mut Evolution) -> &mut KeyTrace {
@@ -41,13 +74,6 @@ fn begin_trace(evolution: &mut Evolution) -> &mut KeyTrace {
     evolution.key_trace.get_or_insert_with(|| KeyTrace { rules: rules.collect(), ..KeyTrace::default() })
 }
 
-/// Once a table has been copied, the stream has passed all the DDL that its description shows.
-pub(super) fn end_trace(tracked: &mut SyncedTable) {
-    if tracked.need.is_none() {
-        tracked.evolution.key_trace = None;
-    }
-}
-
 /// Returns whether a column of one of the table's rules has got a new name.
 pub(super) fn follow(before: &Table, tracked: &mut SyncedTable) -> bool {
     let Some(table) = tracked.description.as_ref().filter(|it| it.id == before.id) else { return false };
@@ -55,11 +81,12 @@ pub(super) fn follow(before: &Table, tracked: &mut SyncedTable) -> bool {
     for (name, rule) in &evolution.id_rules {
         let traces = evolution.key_trace.iter().filter(|it| it.has_moved).flat_map(|it| &it.rules);
         let fits = |it: &IdRule| it.fits(table, name);
+        let guess = || by_places(rule, before, table).unwrap_or_else(|| rule.clone());
         let (former, followed) = match traces.clone().find(|it| it.0 == *name) {
             _ if rule.is_column() => (rule, rule.clone()),
             _ if !table.has_shifting_numbers => (rule, by_numbers(rule, before, table)),
-            Some((_, former, names)) => (former, by_trace(former, names, table)),
-            None => (rule, by_places(rule, before, table).unwrap_or_else(|| rule.clone())),
+            Some((_, former, names)) => (former, by_trace(former, names, table, guess())),
+            None => (rule, guess()),
         };
         // Another column may have taken over both the name and the key.
         rules.push((name.clone(), if fits(&followed) || !fits(former) { followed } else { former.clone() }));
@@ -72,11 +99,17 @@ pub(super) fn follow(before: &Table, tracked: &mut SyncedTable) -> bool {
     has_changed
 }
 
-fn by_trace(former: &IdRule, names: &[Option<String>], table: &Table) -> IdRule {
+/// DDL that the log lacks may have renamed a column again. So the catalog's `guess` stands if the log confirms all its other columns.
+fn by_trace(former: &IdRule, names: &[Option<String>], table: &Table, guess: IdRule) -> IdRule {
     let spelt = |name: &String| {
         table.columns.iter().map(|it| &it.name).find(|it| is_same_name(it, name)).unwrap_or(name).clone()
     };
-    IdRule(former.0.iter().zip(names).map(|(then, now)| spelt(now.as_ref().unwrap_or(then))).collect())
+    let traced =
+        Vec::from_iter(former.0.iter().zip(names).map(|(then, now)| spelt(now.as_ref().unwrap_or(then))));
+    let has = |name: &str| table.number_of(name).is_some();
+    let disputed = traced.iter().zip(&guess.0).filter(|(logged, guessed)| logged != guessed).exactly_one();
+    let is_renamed_again = disputed.is_ok_and(|(logged, guessed)| !has(logged) && has(guessed));
+    if is_renamed_again && !names.contains(&None) { guess } else { IdRule(traced) }
 }
 
 fn is_same_name(a: &str, b: &str) -> bool {
