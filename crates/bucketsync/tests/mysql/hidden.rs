@@ -1,9 +1,9 @@
 //! What tablets must not be given.
 
-use bucketsync_testkit::{Cluster, MySql, Source};
+use bucketsync_testkit::{Cluster, MySql, Proxy, Source};
 use itertools::Itertools;
 
-use crate::support::{BINARY, Device};
+use crate::support::{BINARY, Device, await_problem};
 
 fn rules(query: &str) -> String {
     format!("config: {{ edition: 3 }}\nstreams:\n  jobs:\n    auto_subscribe: true\n    query: {query}\n")
@@ -78,6 +78,51 @@ async fn a_name_that_one_shard_gave_to_masked_values_is_left_out_of_anothers_new
         shards[1].sql(&format!("{migration}; INSERT INTO {table} VALUES (3, 999, 2)")).unwrap();
         let row = row(&mut device, &cluster, "3").await;
         assert!(!row.contains("999"), "{migration}: {row}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_new_table_beside_a_mask_waits_for_a_migration_that_another_shard_has_yet_to_send_on_mysql() {
+    let replace =
+        "CREATE TABLE next (id int PRIMARY KEY, a int, b int); RENAME TABLE t_1 TO former, next TO t_1";
+    for (theirs, ours, table) in [
+        ("DROP a, CHANGE secret a int AFTER id", replace, "t_1"),
+        // Only the binlog shows this one.
+        (
+            "CHANGE secret a int AFTER id, CHANGE a secret int AFTER b",
+            "CREATE TABLE t_3 (id int PRIMARY KEY, a int, b int, secret int)",
+            "t_3",
+        ),
+    ] {
+        let shards = [(); 2].map(|()| MySql::start().unwrap());
+        for (shard, n) in shards.iter().zip(1..) {
+            let table = format!("CREATE TABLE t_{n} (id int PRIMARY KEY, a int, b int, secret int)");
+            shard.sql(&format!("{table}; INSERT INTO t_{n} VALUES ({n}, 1, 2, 999)")).unwrap();
+        }
+        let (proxy, mut second) = (Proxy::start(shards[1].address()).await.unwrap(), shards[1].connection());
+        let uri =
+            shards[1].sync_url().replace(&shards[1].address().to_string(), &proxy.address().to_string());
+        (second["id"], second["uri"]) = ("second".into(), uri.into());
+        let builder =
+            Cluster::builder(BINARY, &shards[0], &rules(r#"SELECT *, NULL AS secret FROM "t_%" AS jobs"#));
+        let builder =
+            builder.configure(|it| it["replication"]["connections"].as_array_mut().unwrap().push(second));
+        let (cluster, mut device) = (builder.voters(1).start().await.unwrap(), Device::new());
+        assert_eq!(row(&mut device, &cluster, "2").await, "a=1 b=2");
+
+        proxy.stall(true);
+        shards[1].sql(&format!("ALTER TABLE t_2 {theirs}")).unwrap();
+        shards[0].sql(&format!("{ours}; INSERT INTO {table} (id, a, b) VALUES (3, 999, 2)")).unwrap();
+        let read = async {
+            let row = row(&mut device, &cluster, "3").await;
+            assert!(!row.contains("999"), "{ours}: {row}");
+        };
+        let mend = async {
+            await_problem(&cluster, "is new beside a mask").await;
+            proxy.stall(false);
+        };
+        tokio::join!(read, mend);
     }
 }
 

@@ -153,6 +153,44 @@ async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
 }
 
 #[tokio::test]
+async fn a_new_table_beside_a_mask_waits_for_a_migration_that_another_shard_has_yet_to_send() {
+    let [s1, s2] = [1, 2].map(|n| {
+        let postgres = Postgres::start().unwrap();
+        let table = format!("CREATE TABLE t_{n} (id int PRIMARY KEY, a int, title text, secret int)");
+        postgres
+            .sql(&format!("{table}; INSERT INTO t_{n} VALUES ({n}, 1, 'old', 999); {PUBLICATION}"))
+            .unwrap();
+        postgres
+    });
+    let proxy = Proxy::start(s2.address()).await.unwrap();
+    let connections = vec![connection("s1", &s1, None), connection("s2", &s2, Some(&proxy))];
+    let rules = r#"{config: {edition: 3}, streams: {jobs: {auto_subscribe: true,
+        query: 'SELECT *, NULL AS secret FROM "t_%" AS jobs'}}}"#;
+    let cluster = start(1, rules, &s1, connections).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    proxy.stall(true);
+    s2.sql("ALTER TABLE t_2 DROP a; ALTER TABLE t_2 RENAME secret TO a").unwrap();
+    s1.sql(
+        "CREATE TABLE t_3 (id int PRIMARY KEY, title text, a int); INSERT INTO t_3 VALUES (3, 'old', 999)",
+    )
+    .unwrap();
+    let read = async {
+        ada.reach(node, &ALL_OLD[..3]).await;
+        let rows = Vec::from_iter(ada.device.tablet.rows().map(|it| it.1));
+        assert!(rows.iter().all(|it| !it.contains("999")), "{rows:?}");
+        // The table that has yet to be migrated keeps its harmless column.
+        assert_eq!(rows.iter().filter(|it| it.contains(r#""a":1"#)).count(), 1, "{rows:?}");
+    };
+    let mend = async {
+        await_report(node, "t_3 of source `s1` is new beside a mask").await;
+        proxy.stall(false);
+    };
+    tokio::join!(read, mend);
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: the row is missing")]
 async fn known_issue_a_row_that_moves_without_tenants_goes_missing() {
     let (directory, s1, s2) = (directory(), shard(1), shard(3));

@@ -7,17 +7,19 @@ use bucketsync_rules::SourceTable;
 use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
+use super::Pipeline;
 use super::event::SourceAction;
 use super::tracker::{CatalogMessage, SchemaTracker};
 use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rows::rules::Rules;
+use crate::schema::masks::Peers;
 use crate::schema::source_tables::source_tables;
 use crate::schema::{Judge, Review, SourceSchema, fits};
 use crate::state::State;
 use crate::stop::Result;
-use crate::writer::{Intake, SourceWriter};
+use crate::writer::{Confirmation, Intake, SourceWriter};
 use crate::{ProblemKind, Refusal};
 
 /// Every node of a large cluster may offer its file at once, and those that are refused ask again.
@@ -124,10 +126,23 @@ pub fn review(
     let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
     let is_config_lost = writer.state().identity.recorded.awaits_config();
     let needs = &fits::Needs::of(rules, schema);
+    let peers = &peers(writer);
     let source = writer.source_mut();
-    let review =
-        Review { rules, schema, others: &others, ids_of_shards, is_config_lost, needs, database, judge };
+    let review = Review {
+        rules,
+        schema,
+        others: &others,
+        ids_of_shards,
+        peers,
+        is_config_lost,
+        needs,
+        database,
+        judge,
+    };
     let outcome = review.apply(&mut source.schema, &mut source.tables)?;
+    if peers.are_read || !outcome.unconfirmed.is_empty() {
+        writer.intake_mut().confirmation = None;
+    }
     // A new type here can raise or end a fault in a query that ties these tables to another source's.
     if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {
         writer.intakes.iter_mut().for_each(Intake::await_review);
@@ -162,6 +177,62 @@ fn inherit_pins(writer: &mut SourceWriter, rules: &Rules, schema: &SourceSchema)
     let has_shifting_numbers = schema.tables().any(|it| it.has_shifting_numbers);
     masks.forget_names_like(state.sources.iter().map(|it| &it.schema.masks), has_shifting_numbers);
     writer.source_mut().schema.masks = masks;
+}
+
+fn peers(writer: &SourceWriter) -> Peers {
+    let sources = &writer.state().sources;
+    let others = sources.ids().filter(|it| *it != writer.id);
+    Peers {
+        masks: others.flat_map(|it| sources[it].schema.masks.losing_names()).cloned().collect(),
+        are_read: writer.intake().confirmation == Some(Confirmation::Read),
+    }
+}
+
+impl Pipeline {
+    /// Has the sources that an [unconfirmed](crate::schema::masks) table waits for read afresh, and then has that table reviewed.
+    pub(super) fn confirm_masks(&mut self) {
+        let Self { writer, sources, cluster, .. } = self;
+        for id in sources.ids() {
+            let (all, stage) = (&writer.state().sources, writer.intakes[id].confirmation);
+            let masks = &all[id].schema.masks;
+            if masks.unconfirmed().is_empty() || stage == Some(Confirmation::Read) {
+                continue;
+            }
+            let is_awaited = |&it: &SourceId| {
+                it != id && !writer.intakes[it].is_leaving && masks.awaits(&all[it].schema.masks)
+            };
+            // Some renames show only in the stream. But a stream that depends on this source would wait for the hold to end.
+            let may_await_streams = all.ids().all(|it| !cluster.deploys.dependencies(it).contains(&id));
+            let needs_stream = |it: SourceId| {
+                let mut tables = all[it].tables.values().flat_map(|it| &it.description);
+                may_await_streams && tables.next().is_some_and(|it| it.has_shifting_numbers)
+            };
+            let peers = Vec::from_iter(all.ids().filter(is_awaited).map(|it| (it, needs_stream(it))));
+            let since = match stage {
+                Some(Confirmation::Asked(since)) => since,
+                _ => writer.now.instant,
+            };
+            let mut are_read = true;
+            for (peer, needs_stream) in peers {
+                if stage.is_none() {
+                    writer.intakes[peer].await_review();
+                    sources[peer].session.iter_mut().for_each(|it| it.catalog.outdate());
+                }
+                if needs_stream {
+                    sources[peer].markers.complete_after(since);
+                    are_read &= sources[peer].markers.complete_as_of() > Some(since);
+                }
+                are_read &= writer.intakes[peer].is_reviewed;
+            }
+            let intake = &mut writer.intakes[id];
+            intake.confirmation =
+                Some(if are_read { Confirmation::Read } else { Confirmation::Asked(since) });
+            if are_read {
+                intake.await_review();
+                sources[id].session.iter_mut().for_each(|it| it.catalog.outdate());
+            }
+        }
+    }
 }
 
 /// A source's tables as it last described them. There are none if it is the only source.

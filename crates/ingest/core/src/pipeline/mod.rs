@@ -370,6 +370,7 @@ impl Pipeline {
         }
         self.follow_rules();
         self.tend_absences();
+        self.confirm_masks();
         self.tend_eras()?;
         for id in self.sources.ids() {
             if let SourcePipeline { session: Some(_), copies, .. } = &mut self.sources[id] {

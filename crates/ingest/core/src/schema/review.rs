@@ -32,6 +32,7 @@ pub struct Review<'a> {
     /// The other sources' tables, with their tags.
     pub others: &'a [bucketsync_rules::SourceTable],
     pub ids_of_shards: &'a ShardsRules,
+    pub peers: &'a masks::Peers,
     /// Whether tablets have their rows by a later config than the active one.
     pub is_config_lost: bool,
     pub needs: &'a Needs,
@@ -89,6 +90,8 @@ pub struct Outcome {
     pub outdated: Vec<TableId>,
     /// The changed tables that have a new partition.
     pub grown: Vec<TableId>,
+    /// The tables that have become [unconfirmed](masks) beside a mask.
+    pub unconfirmed: BTreeSet<ObjectId>,
     /// One message for each table that the active config reads and that is missing or not wholly published, and for
     /// each column that it passes through and that has gone or been renamed.
     pub missing_tables: Vec<String>,
@@ -153,6 +156,9 @@ impl Review<'_> {
             outcome.changed.push(id);
         }
         let fed = self.add_readers(tables);
+        let changed = outcome.changed.iter().filter_map(|id| Some(tables.get(id)?.description.as_ref()?.id));
+        outcome.unconfirmed =
+            state.masks.to_confirm((rules, self.schema, self.database), &changed.collect(), self.peers);
         let limited = given.apply(tables, rules);
         outcome.changed.extend(&limited);
         outcome.outdated.extend(limited);
@@ -220,10 +226,17 @@ impl Review<'_> {
         known: &BTreeSet<TableName>,
         outcome: &mut Outcome,
     ) {
-        let affected = state.masks.review(tables, self.rules, known, self.schema, self.database);
+        let affected = state.masks.review(
+            tables,
+            self.rules,
+            known,
+            self.schema,
+            self.database,
+            (&outcome.unconfirmed, self.peers),
+        );
         outcome.changed.extend(&affected);
         outcome.outdated.extend(affected);
-        outcome.missing_tables.extend(masks::problems(tables, self.rules));
+        outcome.missing_tables.extend(masks::problems(&state.masks, tables, self.rules));
     }
 
     /// Deals with the columns that queries name and the tables lack.

@@ -31,6 +31,8 @@ pub enum Hold {
     Repair { table: TableId, why: String },
     /// Some of the table's changes have yet to be applied.
     Deferral { table: TableId, why: String },
+    /// A table is [unconfirmed](crate::schema::masks) beside a mask.
+    Unconfirmed { why: String },
     /// A table or a column may have joined the definition and left it again, at a place that the stream has yet to pass.
     Transient,
     /// The definition masks a column that would be forgotten if the nodes lost their disks.
@@ -65,6 +67,7 @@ impl Hold {
             | Self::Gap { .. }
             | Self::Repair { .. }
             | Self::Deferral { .. }
+            | Self::Unconfirmed { .. }
             | Self::Transient
             | Self::Unsettled => false,
         }
@@ -77,6 +80,7 @@ impl Hold {
             | Self::Gap { why }
             | Self::Repair { why, .. }
             | Self::Deferral { why, .. }
+            | Self::Unconfirmed { why }
             | Self::Stalled { why } => why,
             Self::Transient => {
                 "the stream has yet to pass DDL that may have given a definition another table or column"
@@ -151,6 +155,18 @@ impl State {
             for (&id, table) in source.tables.iter() {
                 if source.trails_homes {
                     hold(Hold::Homes, table.readers.clone());
+                }
+                if table
+                    .description
+                    .as_ref()
+                    .is_some_and(|it| source.schema.masks.unconfirmed().contains(&it.id))
+                {
+                    let why = format!(
+                        "{} of source `{}` is new beside a mask, and another shard may have renamed the masked column; \
+                         look for a shard that is down",
+                        table.name, source.name
+                    );
+                    hold(Hold::Unconfirmed { why }, table.readers.clone());
                 }
                 if let Some(deferral) = table.deferral
                     && !(deferral.is_void && table.urgency() == Some(CopyReason::Repair))

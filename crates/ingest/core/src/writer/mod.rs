@@ -48,7 +48,7 @@ pub use self::rival_totals::is_listing;
 #[cfg(test)]
 pub use self::rows::tests::open as open_for_tests;
 use self::source::Needs;
-pub use self::source::{Intake, SourceWriter};
+pub use self::source::{Confirmation, Intake, SourceWriter};
 use self::touches::{Opening, Touches};
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::ClosedEntry;

@@ -59,6 +59,7 @@ impl Writer {
             && (!self.intakes[id].is_settled()
                 || schema.unresolved().next().is_some()
                 || schema.transient_hold().is_some()
+                || !schema.masks.unconfirmed().is_empty()
                 || tables
                     .values()
                     .any(|it| it.need_urgency() == Some(CopyReason::Repair) || it.deferral.is_some()))

@@ -26,6 +26,13 @@ use crate::stop::Result;
 use crate::table::{CopyReason, SyncedTable};
 use crate::{Problem, ProblemKind, RowIndex};
 
+/// How far the other sources have been read for a source's [unconfirmed](crate::schema::masks) tables.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Confirmation {
+    Asked(Instant),
+    Read,
+}
+
 /// What the writer has taken in from one source. Each entry stores the progress, the cursor, the last change and the backlog.
 pub struct Intake {
     pub progress: SourceProgress,
@@ -36,6 +43,7 @@ pub struct Intake {
     pub is_reviewed: bool,
     /// Whether they had been reviewed when the last session ended, or the rules last changed in a way that no tablet sees.
     pub was_reviewed: bool,
+    pub confirmation: Option<Confirmation>,
     /// Whether one of its commits has taken several turns at the writer, since the last checkpoint.
     pub has_had_large_commit: bool,
     /// Whether the stream's last read has brought commits that are yet to be applied.
@@ -86,6 +94,7 @@ impl Intake {
             last_change: LastChange::default(),
             is_reviewed: false,
             was_reviewed: is_settled,
+            confirmation: None,
             has_had_large_commit: false,
             is_within_read: false,
             is_leaving: state.is_leaving,

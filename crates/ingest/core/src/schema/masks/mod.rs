@@ -4,6 +4,9 @@
 //! A [`Pin`] lists the others, and never gains a column. It outlasts its query, its tables and the nodes' disks,
 //! and a source that meets the mask later takes it over by names.
 //!
+//! A name that one source has lost counts in none. So a table that has only names to go by is *unconfirmed* until the other sources
+//! with that mask have been read past the moment at which it was described. Meanwhile its readers are held, and `*` gives only its keys.
+//!
 //! | File | Says |
 //! | --- | --- |
 //! | `pin` | Which columns of a table are the listed ones, after any DDL |
@@ -23,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
 use bucketsync_rules::{Definition, Mask, MaskId, MaskKind, StarLimit};
-use bucketsync_source_api::{Table, TableName};
+use bucketsync_source_api::{ObjectId, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +38,7 @@ use crate::rows::outputs::Target;
 use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::schema::tables::Tables;
-use crate::table::{CopyReason, Evolution, SyncedTable};
+use crate::table::{CopyReason, Evolution, IdRule, SyncedTable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -44,9 +47,58 @@ pub struct Masks {
     pins: Vec<Pin>,
     #[serde(rename = "masked_columns", skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<MaskedColumn>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    unconfirmed: BTreeSet<ObjectId>,
+}
+
+/// What a review knows of the other sources.
+#[derive(Default)]
+pub struct Peers {
+    /// The masks whose pins [can lose names](Masks::losing_names) there.
+    pub masks: Vec<MaskId>,
+    /// Whether they have been read since the last table became unconfirmed.
+    pub are_read: bool,
 }
 
 impl Masks {
+    pub fn unconfirmed(&self) -> &BTreeSet<ObjectId> {
+        &self.unconfirmed
+    }
+
+    /// The masks whose values a migration in this source could put under a listed name.
+    pub fn losing_names(&self) -> impl Iterator<Item = &MaskId> {
+        self.pins.iter().filter(|it| it.can_lose_names()).map(|it| &it.mask)
+    }
+
+    /// Whether an unconfirmed table waits for that source.
+    pub fn awaits(&self, other: &Self) -> bool {
+        let mut pins = self.pins.iter().filter(|it| other.losing_names().contains(&it.mask));
+        pins.any(|it| it.has_seen_any(&self.unconfirmed))
+    }
+
+    /// Call it before the review. `changed` are the tables that have a new description. Returns those that become unconfirmed.
+    pub(super) fn to_confirm(
+        &self,
+        (rules, schema, database): (&Rules, &SourceSchema, Database),
+        changed: &BTreeSet<ObjectId>,
+        peers: &Peers,
+    ) -> BTreeSet<ObjectId> {
+        let mut found = BTreeSet::new();
+        for (_, mask) in masks_of(rules.definitions().map(|it| it.0)) {
+            let id = mask.id();
+            let Some(pin) = self.pins.iter().find(|it| it.mask == id && peers.masks.contains(&id)) else {
+                continue;
+            };
+            let read = schema.tables().filter(|it| reads(mask, it)).collect_vec();
+            let new =
+                read.iter().filter(|it| changed.contains(&it.id) || !pin.has_seen(it.id, database.id()));
+            let confirmed =
+                read.iter().copied().filter(|it| !self.unconfirmed.contains(&it.id)).collect_vec();
+            found.extend(new.filter(|it| pin.goes_by_names(it, &confirmed, database.id())).map(|it| it.id));
+        }
+        found
+    }
+
     pub fn pins(&self) -> &[Pin] {
         &self.pins
     }
@@ -112,7 +164,7 @@ impl Masks {
             }
             let mut pin = Pin::new(id, read.iter().flat_map(|(it, _)| names(it)).collect(), hidden);
             let numbered = read.iter().filter(|(_, it)| it.lineage.is_none()).map(|it| it.0).collect_vec();
-            pin.review(&numbered, database.id(), |_| true);
+            pin.review(&numbered, database.id(), |_| true, &BTreeSet::new());
             for (_, SyncedTable { description, evolution, .. }) in tables.with_parked_mut() {
                 let read = description.iter().filter(|it| reads(mask, it));
                 evolution.star_limits.extend(read.map(|it| pin.limit(it)));
@@ -129,9 +181,19 @@ impl Masks {
         known: &BTreeSet<TableName>,
         schema: &SourceSchema,
         database: Database,
+        (unconfirmed, peers): (&BTreeSet<ObjectId>, &Peers),
     ) -> Vec<TableId> {
         let definitions = rules.definitions().map(|it| it.0);
-        let limits = self.limits(definitions, (tables, rules), known, schema, database);
+        self.unconfirmed.extend(unconfirmed);
+        let mut limits = self.limits(definitions, (tables, rules), known, schema, database);
+        if peers.are_read {
+            self.unconfirmed.clone_from(unconfirmed);
+        }
+        // A hold alone would leave the values in the buckets' history.
+        for (table, limit) in limits.iter_mut().filter(|(it, _)| self.unconfirmed.contains(&it.id)) {
+            let keys = IdRule::keys_of(table).flat_map(|it| it.0).collect_vec();
+            limit.columns.retain(|it| it == "id" || keys.contains(it));
+        }
         for (former, now) in schema.tables.iter().flat_map(|it| it.renamed()) {
             self.pins.iter_mut().for_each(|pin| pin.note_rename(former, now));
         }
@@ -180,7 +242,7 @@ impl Masks {
                 let left_out = new.flat_map(|it| self.left_out_of(it, mask, database)).collect();
                 let pin = &mut self.pins[nth];
                 pin.forget_names(&left_out);
-                pin.review(&read, database, |oid| schema.existing.contains(oid));
+                pin.review(&read, database, |oid| schema.existing.contains(oid), &self.unconfirmed);
                 limits.extend(read.into_iter().map(|table| (table, pin.limit(table))));
             }
         }
@@ -316,10 +378,13 @@ fn sent_by(definition: &Definition, table: &Table, (tables, rules): (&Tables, &R
 }
 
 /// One message for each mask of the active config beside which `*` leaves columns out.
-pub(super) fn problems(tables: &Tables, rules: &Rules) -> Vec<String> {
+pub(super) fn problems(masks: &Masks, tables: &Tables, rules: &Rules) -> Vec<String> {
     let mut hidden = BTreeMap::<_, [BTreeSet<String>; 2]>::new();
     for tracked in tables.values().filter(|it| !it.evolution.star_limits.is_empty()) {
-        let Some((table, evolution)) = described(tracked) else { continue };
+        let Some((table, evolution)) = described(tracked).filter(|it| !masks.unconfirmed.contains(&it.0.id))
+        else {
+            continue;
+        };
         for (_, bound) in rules.bind_each(table, evolution).filter(|(target, _)| target.is_active) {
             for column in bound.hidden_columns() {
                 let [roots, columns] = hidden.entry((column.place.line, column.mask.clone())).or_default();

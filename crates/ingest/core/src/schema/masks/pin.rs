@@ -81,6 +81,28 @@ impl Pin {
         }
     }
 
+    /// Whether a migration in its source could give masked values one of its names.
+    pub(super) fn can_lose_names(&self) -> bool {
+        !self.seen.is_empty() && self.hides_values()
+    }
+
+    /// Whether only their names speak for the columns of a table that has just been described. A partition has those of its
+    /// `confirmed` relatives. Where numbers are only places, a table that lacks the masked column may have been swapped in.
+    pub(super) fn goes_by_names(&self, table: &Table, confirmed: &[&Table], database: DatabaseId) -> bool {
+        let is_seen = |it: &Table| self.has_seen(it.id, database);
+        match table.has_shifting_numbers {
+            true => !is_seen(table) || table.number_of(&self.mask.name).is_none(),
+            false => {
+                let is_relative = |it: &Table| it.names().any(|name| table.aliases.contains(name));
+                !is_seen(table) && !confirmed.iter().any(|it| is_relative(it) && is_seen(it))
+            }
+        }
+    }
+
+    pub(super) fn has_seen_any(&self, tables: &BTreeSet<ObjectId>) -> bool {
+        tables.iter().any(|&it| self.numbers_of(it).is_some())
+    }
+
     pub(super) fn suspects(&self) -> &BTreeSet<String> {
         &self.suspects
     }
@@ -123,12 +145,13 @@ impl Pin {
             && roots.all(|it| self.has_seen(it.id, later.database))
     }
 
-    /// Takes note of the tables that the mask's queries read now.
+    /// Takes note of the tables that the mask's queries read now. The `unconfirmed` ones still go by names, though it has seen them.
     pub(super) fn review(
         &mut self,
         tables: &[&Table],
         database: DatabaseId,
         exists: impl Fn(&ObjectId) -> bool,
+        unconfirmed: &BTreeSet<ObjectId>,
     ) {
         let is_here = std::mem::replace(&mut self.database, database) == database;
         let mut seen = self.by_table();
@@ -141,11 +164,17 @@ impl Pin {
             self.names =
                 self.names.iter().filter(|it| self.is_same_column(it, numbers, table)).cloned().collect();
         }
-        let may_be_migrated =
-            |table: &&&Table| !seen.contains_key(&table.id) || table.number_of(&self.mask.name).is_none();
+        let may_be_migrated = |table: &&&Table| {
+            !seen.contains_key(&table.id)
+                || unconfirmed.contains(&table.id)
+                || table.number_of(&self.mask.name).is_none()
+        };
         let doubted = tables.iter().filter(may_be_migrated).flat_map(|it| super::names(it));
         let doubted = doubted.filter(|it| self.lost_elsewhere.contains(it)).collect();
         self.forget_names(&doubted);
+        for table in tables.iter().filter(|it| !it.has_shifting_numbers && unconfirmed.contains(&it.id)) {
+            seen.entry(table.id).and_modify(|it| it.retain(|name, _| self.names.contains(name)));
+        }
         for table in tables {
             let named = table.numbered_columns().filter(|(name, _)| self.names.contains(*name));
             seen.entry(table.id).or_insert_with(|| named.map(|(name, it)| (name.into(), it)).collect());
