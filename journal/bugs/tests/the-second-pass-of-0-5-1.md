@@ -7,7 +7,7 @@ So the lesson of the first pass held: a rule that guesses from signs, such as wh
 
 ## Tests and judges
 
-The testers of the fixes also read each old test that had changed.
+The testers of the fixes also read each old test that had changed. [A second model](changed-tests-read-by-a-second-model.md) later read those that they had not.
 
 | Test | Verdict | Since |
 | --- | --- | --- |

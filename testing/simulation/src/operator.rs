@@ -347,6 +347,8 @@ impl World {
         let Some(record) = self.record().filter(|it| it.may_be_copy) else { return };
         let nodes = match self.excuses.voters.iter().all(asks) {
             true => Vec::from_iter(self.excuses.voters.iter().copied()),
+            // Voters whose disks are sound have no cause to wait for a learner.
+            false if !self.around.judge.lock().has_seen_disaster() => return,
             false => {
                 record.learners.iter().map(|it| node_named(it)).filter(asks).filter(is_awaited).collect()
             }

@@ -209,7 +209,7 @@ impl Tablet {
         Ok(())
     }
 
-    /// The log has lost the tablet's last checkpoint. So a commit may go back, but only if the source has lost it too.
+    /// The log has lost the tablet's last checkpoint. So commits may go back, but only those that the source has lost too.
     fn judge_commit(
         &self,
         checkpoint: &Checkpoint,
@@ -218,14 +218,14 @@ impl Tablet {
         judge: &mut Judge,
     ) -> Result<(), String> {
         let (before, now) = (&self.checkpoint.shares[source].reach, &checkpoint.shares[source]);
-        // The ledger keeps to the old branch while it can, and a few rows may fit one of its commits by chance.
-        let is_of_adopted_branch = || {
-            adopted > Some(before.newest(server).0)
-                && now.match_from(&before.taken_back(server), server).is_some()
-        };
         if now.match_from(before, server).is_some() {
             return Ok(());
-        } else if before.is_on(now.reach.newest(server).0, server) && !is_of_adopted_branch() {
+        }
+        // The ledger keeps to the old branch while it can, and a few rows may fit one of its commits by chance.
+        let has_left_branch =
+            !before.is_on(now.reach.newest(server).0, server) || adopted > Some(before.newest(server).0);
+        let lacking = (before.oldest_branch()..=server.branch()).filter(|&it| !before.is_on(it, server));
+        if !has_left_branch || now.match_from(&before.kept_by(lacking, server), server).is_none() {
             return Err(format!("its rows of source {source} went back from {before:?} to {:?}", now.reach));
         }
         judge.count("commits that both sides had lost");

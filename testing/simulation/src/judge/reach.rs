@@ -52,10 +52,18 @@ impl Reach {
         self.earliest.iter().map(since).min().expect("a checkpoint is of some commit")
     }
 
-    /// The start of each later branch, which is where a checkpoint that takes commits back may be.
+    /// Where a checkpoint that takes commits back may be.
     pub fn taken_back(&self, server: &FakeServer) -> Self {
-        let later = self.newest(server).0 + 1..=server.branch();
-        Self { earliest: later.map(|branch| (branch, 0)).collect(), known_branch: server.branch() }
+        self.kept_by(self.newest(server).0 + 1..=server.branch(), server)
+    }
+
+    /// On each of these branches, the last of its commits which that branch has kept.
+    pub fn kept_by(&self, branches: impl Iterator<Item = usize>, server: &FakeServer) -> Self {
+        let last_kept = |new| {
+            let kept = self.earliest.iter().map(|(&old, &commit)| commit.min(server.shared_by(old, new) - 1));
+            (new, kept.min().expect("a checkpoint is of some commit"))
+        };
+        Self { earliest: branches.map(last_kept).collect(), known_branch: server.branch() }
     }
 
     /// The first commits from here on that pass the test, which is given a commit and all that follow it.

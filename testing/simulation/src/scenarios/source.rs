@@ -105,6 +105,28 @@ fn restore_source_and_then_disks(world: &mut World, image: Image, recovery: Reco
 }
 
 #[test]
+fn the_judge_lets_no_commit_go_back_that_the_restored_source_has_kept() {
+    for mut world in clusters(1, 0).take(4) {
+        let mut shares = Vec::new();
+        let mut note_share = |world: &mut World| {
+            run_for(world, 3000);
+            let entry = world.processes().next().unwrap().1.workload.machine.shared_chain().last.id;
+            shares.push(world.around.ledger.lock().checkpoint_at(entry).unwrap().shares[FIRST].clone());
+        };
+        note_share(&mut world);
+        run_for(&mut world, 3000);
+        let image = back_up_source(&mut world);
+        note_share(&mut world);
+        restore_source(&mut world, image, Recovery::BaseBackup);
+        settle(&mut world);
+        note_share(&mut world);
+        let server = world.around.sources[FIRST].lock();
+        let least = shares[1].reach.taken_back(&server);
+        assert_eq!([0, 2].map(|nth| shares[nth].match_from(&least, &server).is_some()), [false, true]);
+    }
+}
+
+#[test]
 fn every_kind_of_loss_in_the_source_waits_for_adopt() {
     let ways = [
         Recovery::Crash,

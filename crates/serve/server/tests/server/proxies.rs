@@ -94,7 +94,8 @@ struct AdminPort {
     port: u16,
     /// For `/probes/room`, and for any other path.
     statuses: watch::Sender<[u16; 2]>,
-    probes: watch::Receiver<usize>,
+    /// How many of each have been answered.
+    probes: watch::Receiver<[usize; 2]>,
 }
 
 const SILENT: u16 = 0;
@@ -103,30 +104,33 @@ impl AdminPort {
     async fn start() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let port = listener.local_addr().unwrap().port();
-        let ((statuses, wanted), (count, probes)) = (watch::channel([200; 2]), watch::channel(0));
+        let ((statuses, wanted), (count, probes)) = (watch::channel([200; 2]), watch::channel([0; 2]));
         tokio::spawn(async move {
             let mut unanswered = Vec::new();
             while let Ok((socket, _)) = listener.accept().await {
                 let (mut socket, mut line, statuses) =
                     (BufReader::new(socket), String::new(), *wanted.borrow());
                 let _ = socket.read_line(&mut line).await;
-                let status = statuses[usize::from(!line.contains("/probes/room"))];
+                let kind = usize::from(!line.contains("/probes/room"));
+                let status = statuses[kind];
                 if status == SILENT {
                     unanswered.push(socket);
                     continue;
                 }
                 let _ = socket.write_all(format!("HTTP/1.0 {status} Status\r\n\r\n").as_bytes()).await;
-                count.send_modify(|count| *count += 1);
+                count.send_modify(|count| count[kind] += 1);
             }
         });
         Self { port, statuses, probes }
     }
 
-    /// Returns once HAProxy has had more such answers than it takes to declare a node dead.
+    /// Returns once HAProxy has had more such answers than either backend takes to declare a node dead.
     async fn answer(&mut self, statuses: [u16; 2]) {
         self.statuses.send_replace(statuses);
-        let enough = *self.probes.borrow() + 10;
-        self.probes.wait_for(|&count| count >= enough).await.unwrap();
+        let before = *self.probes.borrow();
+        for kind in (0..2).filter(|&kind| statuses[kind] != SILENT) {
+            self.probes.wait_for(|count| count[kind] >= before[kind] + [10, 6][kind]).await.unwrap();
+        }
     }
 }
 
