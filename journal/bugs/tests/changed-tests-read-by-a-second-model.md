@@ -36,3 +36,19 @@ A model that had written none of these changes read each against the brief. The 
 | `a_key_that_may_be_of_other_columns…` keeps its DDL out of the binlog | As strict. Logged, the first form is still held in `a_new_column_in_the_place_of_the_key…`, and the second must keep its ids in `ids_outlast_a_swap…`. |
 | The dumps on MongoDB | Stricter. A whole dump beside running nodes must now wait for `adopt`. The old known issue had loaded only one collection, and stays under that name. |
 | Three forms of the random comparison | Stricter. A refusal and a known issue must now agree with the source, and an extra row must be refused. |
+
+## New seeds
+
+These ran at 680fad63 with the narrower judge and operator, which the fixed seeds pass too. Each range has 200 seeds, so there are 2,800, and half have disasters. The machine was too busy for more.
+
+| Flags | First seed of each range | Failed |
+| --- | --- | --- |
+| `--disasters` | 99100000000, 99100010000, 99100100000 | 0 |
+| `--disasters --tenants` | 99100002000, 99100006000 | 0 |
+| `--disasters --several` | 99100004000, 99100008000 | 0 |
+| None | 99100001000, 99100101000 | 0 |
+| `--tenants` | 99100007000 | 0 |
+| `--several` | 99100011000 | [99100011189](../cluster/bug-a-barrier-waited-for-a-lost-log.md), which passes with the fix |
+| `--ingest` | 99100005000 | 0 |
+| `--ingest --tenants` | 99100003000 | 0 |
+| `--ingest --several` | 99100009000 | 0 |

@@ -247,6 +247,9 @@ impl World {
             if self.now > calm_since + CALM {
                 let statuses: Vec<_> = self.processes().map(|(_, process)| process.status()).collect();
                 tracing::error!("{statuses:#?} {:#?}", self.ingest_status());
+                let ready = Vec::from_iter(self.processes().map(|(_, it)| it.workload.is_ready()));
+                let verified_at = Vec::from_iter(self.tablets.iter().map(|it| it.verified_at));
+                tracing::error!(?ready, ?verified_at);
                 self.condemn("the cluster has not recovered");
             }
         }

@@ -212,3 +212,26 @@ fn known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record
         assert!(!are_ready(&world, &[0, 1]), "known issue: two clusters serve");
     }
 }
+
+/// The replica's slow disk keeps it short of its barriers' read points, and the log that it then takes is shorter than those.
+#[test]
+fn a_barrier_does_not_wait_for_the_entries_of_a_log_that_has_been_lost() {
+    for mut world in clusters(1, 1).take(4) {
+        let backup = world.nodes[0].disks.copy();
+        run_for(&mut world, 10_000);
+        let disk_delay = world.nodes[1].process.as_ref().unwrap().disk_delay.clone();
+        let usual = disk_delay.swap(300, std::sync::atomic::Ordering::Relaxed);
+        let mut barriers = Vec::new();
+        for _ in 0..10 {
+            let replica = world.nodes[1].process.as_ref().unwrap();
+            barriers.push(replica.spawn(|workload| async move { workload.cluster.barrier().await }));
+            run_for(&mut world, 40);
+        }
+        world.replace_disks(0, backup);
+        world.apps[FIRST].writes = 0.0;
+        disk_delay.store(usual, std::sync::atomic::Ordering::Relaxed);
+        run_for(&mut world, 8000);
+        time_until(&mut world, |world| are_ready(world, &[0, 1]));
+        assert!(barriers.iter().all(JoinHandle::is_finished));
+    }
+}

@@ -118,7 +118,18 @@ impl Barrier {
                 match self.read_end().await {
                     Ok(end) => {
                         obstacle = Obstacle::Behind;
-                        break applier.reach(end).await;
+                        // A cold start may replace the log with one that never gets that far.
+                        let incarnation = log.incarnation();
+                        let replaced = async {
+                            while log.incarnation() == incarnation {
+                                sleep(PATIENCE).await;
+                            }
+                        };
+                        tokio::select! {
+                            biased;
+                            () = applier.reach(end) => break,
+                            () = replaced => {}
+                        }
                     }
                     Err(error) => obstacle = Obstacle::Unconfirmed(error),
                 }
