@@ -16,6 +16,9 @@ and `sub: 7` gets only that bucket.
 
 **Cost.** Such a query files a document twice if its user's id is a string of digits. The upgrade compares the collection.
 
+A later tester found that 7.5 and "7.5" still had one id and two groups. A string now counts as any number that prints as it.
+That tester also granted a user both 7 and "7", by a subquery and by a claim's array. That has the cause of the last option above, and stays open.
+
 **Open.** Two groups still have one id if the row shows the value in another column, or if a join tells an ObjectId from its string and a user is granted both. The tablet then has one of the source's two rows.
 
 **Tests.** `a_group_is_whole_if_its_key_is_stored_as_a_number_and_as_a_string…`, and `known_issue_two_groups_with_one_id…`.

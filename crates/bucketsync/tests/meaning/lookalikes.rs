@@ -170,6 +170,22 @@ async fn a_group_is_whole_if_its_key_is_stored_as_a_number_and_as_a_string_on_mo
     }
 }
 
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_fraction_and_the_string_that_is_its_id_are_one_group_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let values = [Bson::from(7.5), "7.5".into(), "7.50".into(), (-0.25).into(), "-0.25".into()];
+    collection
+        .insert_many(values.into_iter().zip(0..).map(|(a, id)| doc! {"_id": id, "a": a}))
+        .await
+        .unwrap();
+    let query = "SELECT a AS id, count(*) AS v FROM t GROUP BY a".into();
+    let request = Request { query, edition: Edition::Three, claims: Default::default() };
+    let rows = Service::new(&copy(&server).await).serve(&request).unwrap().rows;
+    assert_eq!(json!(rows), json!({"-0.25": 2, "7.5": 2, "7.50": 1}));
+}
+
 /// Each query gives both groups of its field the same id, so a total has only one type's documents.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
@@ -183,15 +199,26 @@ async fn known_issue_two_groups_with_one_id_leave_one_total_on_mongodb() {
     collection.insert_many(documents.collect_vec()).await.unwrap();
     let copied = copy(&server).await;
     let total = |query: String| {
-        let request = Request { query, edition: Edition::Three, claims: Default::default() };
+        let claims = [("both".into(), json!([7, "7"]))].into_iter().collect();
+        let request = Request { query, edition: Edition::Three, claims };
         Service::new(&copied).serve(&request).unwrap().rows.into_values().exactly_one().unwrap()
     };
-    let joined = |a| {
-        format!("SELECT {a} AS id, count(*) AS v FROM t WHERE {a} IN (SELECT o.a FROM t AS o) GROUP BY {a}")
+    let joined = |a, b| {
+        format!("SELECT {a} AS id, count(*) AS v FROM t WHERE {a} IN (SELECT o.{b} FROM t AS o) GROUP BY {a}")
     };
     let shown = |n| format!("SELECT {n} AS id, {n} AS k, count(*) AS v FROM t GROUP BY {n}");
-    assert_eq!([joined("CAST(a AS text)"), shown("CAST(n AS text)")].map(total), [7, 7]);
-    assert!([joined("a"), shown("n")].map(total).iter().all(|it| *it == 3 || *it == 4), "it is fixed");
+    assert_eq!([joined("CAST(a AS text)", "a"), shown("CAST(n AS text)")].map(total), [7, 7]);
+    let granted = |n| {
+        format!("SELECT {n} AS id, count(*) AS v FROM t WHERE {n} IN auth.parameter('both') GROUP BY {n}")
+    };
+    assert_eq!([joined("CAST(n AS text)", "n"), granted("CAST(n AS text)")].map(total), [7, 7]);
+    assert!(
+        [joined("a", "a"), joined("n", "n"), granted("n"), shown("n")]
+            .map(total)
+            .iter()
+            .all(|it| *it == 3 || *it == 4),
+        "it is fixed"
+    );
 }
 
 /// With the join, 7 and "7" stay two groups, and the user is given both.

@@ -5,6 +5,7 @@
 mod collations;
 mod copied;
 mod groups;
+mod in_service;
 mod lookalikes;
 mod mongodb;
 mod mysql;

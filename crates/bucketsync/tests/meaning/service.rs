@@ -32,6 +32,7 @@ pub enum Edition {
 }
 
 pub struct Request {
+    /// Or a JSON array of queries, each of which gets a stream.
     pub query: String,
     pub edition: Edition,
     /// They are also the connection's parameters.
@@ -40,7 +41,9 @@ pub struct Request {
 
 impl Request {
     fn config(&self, has_documents: bool) -> String {
-        let streams = json!({"s": {"auto_subscribe": true, "query": self.query}});
+        let queries = serde_json::from_str(&self.query).unwrap_or_else(|_| vec![self.query.clone()]);
+        let stream = |(query, name)| (format!("{name}"), json!({"auto_subscribe": true, "query": query}));
+        let streams = JsonObject::from_iter(queries.iter().zip('s'..).map(stream));
         let config = match self.edition {
             Edition::One => json!({"bucket_definitions": {"b": {"data": [self.query]}}}),
             Edition::Two => json!({"config": {"edition": 2}, "streams": streams}),

@@ -59,6 +59,12 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         int | 7 | coalesce(a, 0::numeric) / (id + id) > 3 | with a point
         int | 7 | a - 1::numeric / 4 < 7 | with a point
         int | 7 | SELECT id, a / 4.0 AS v FROM t | same
+        jsonb, k text | '["read"]', '0' | a ->> k = 'read' | same
+        jsonb, k text | '["read"]', '+0' | SELECT id, a ->> k AS v FROM t | same
+        jsonb, k text | '{"0": "read"}', '0' | a ->> k = 'read' | same
+        jsonb, k int | '["read"]', 0 | a ->> k = 'read' | same
+        jsonb, b jsonb | '["read"]', '{"k": 0}' | a ->> (b ->> 'k') = 'read' | same
+        jsonb, b jsonb | '["read"]', '{"k": 0}' | SELECT id, a ->> (b ->> 'k') AS v FROM t | same
         text | 'a' | concat(a, true) != 'at' | in quotes
         text | 'a' | concat(a, 1.0) != 'a1.0' | in quotes
         int | 7 | a::numeric / 4::numeric > 1::numeric | same
@@ -203,13 +209,18 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         int, b varchar(9) CHARACTER SET latin1 | NULL, 'ab' | ifnull(CAST(a AS text), 'ab ') = b | hex(lower(
         json, b varchar(9) CHARACTER SET latin1 | '{"k": "ab"}', 'ab ' | CAST(a ->> '$.k' AS text) IN (SELECT o.b FROM t AS o) | hex(lower(
         int, b varchar(9) CHARACTER SET latin1 | 7, '7' | CAST(a AS text) = b | same
+        json | '{"k": 1, "n": 1}' | a ->> '$.k' = a ->> '$.n' | both sides in `hex(…)`
+        json | '{"k": 1, "n": 1}' | hex(a ->> '$.k') = hex(a ->> '$.n') | same
+        json, b varchar(9) CHARACTER SET latin1 | '{"k": "ab"}', 'AB' | a ->> '$.k' IN (SELECT o.b FROM t AS o) | hex(lower(
+        json, b varchar(9) CHARACTER SET latin1 | '{"k": "ab"}', 'AB' | hex(lower(a ->> '$.k')) IN (SELECT hex(lower(o.b)) FROM t AS o) | same
+        bigint | 1 | a < 1e16 | digits in quotes
         double | 0.7 | CAST(CAST(a AS real) AS integer) = 1 | `round(…)`
         double | 0.7 | CAST(round(CAST(a AS real)) AS integer) = 1 | same
         binary(1) | 'a' | hex(a) <= '{}' | capitals
         int | 8 | a & 1 << 3 | add parentheses
         int | 8 | a & (1 << 3) | same
         timestamp NULL, b datetime | NULL, '9999-12-31' | ifnull(a, '9999-12-31') = b | same
-        datetime | NULL | ifnull(a, '9999-12-31') != '9999-12-31' | same
+        datetime | NULL | ifnull(a, '9999-12-31') != '9999-12-31' | unixepoch
         date | '0000-00-00' | a = coalesce(auth.parameter('none'), 0) | in quotes
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out

@@ -18,7 +18,8 @@ const FAMILIES: &[Family] = &[
         values: "0; 1; 2; -3; 7; 9; 100; 0.1; 0.2; 0.3; 2.5; 5; 0.7",
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
-        measures: "CAST(A AS integer); CAST(A AS real); char_length(CAST(A AS text)); CAST(A AS float); char_length(hex(A)); (A + 0.1 * 3); (A * (1 / 2))",
+        measures: "CAST(A AS integer); CAST(A AS real); char_length(CAST(A AS text)); CAST(A AS float); char_length(hex(A)); (A + 0.1 * 3); (A * (1 / 2));
+            CAST(CAST(A AS real) AS integer)",
         borrowed: "T.id; T.n; T.big; T.done; (T.stats ->> '$.n'); json_extract(T.stats, '$.n'); CAST(T.stats ->> '$.i' AS integer); CAST(T.doc ->> '$.n' AS integer);
             CAST(T.doc ->> '$.n' AS real); CAST(T.doc ->> '$.n' AS numeric); char_length(T.plain)",
         lists: "list",
@@ -55,7 +56,9 @@ const FAMILIES: &[Family] = &[
         measures: "length(A); char_length(A); char_length(A); position('b' IN A)",
         borrowed: "(T.doc ->> '$.n'); (T.meta ->> '$.n'); (T.doc ->> '$.n.k'); (T.doc ->> '$.n[0]'); CAST(T.id AS text); CAST(T.n AS text);
             CAST(T.price AS text); CAST(T.day AS text); CAST(T.at AS text); CAST(T.dual_ AS text); T.level;
-            CAST(T.filled AS text); hex(T.hash); CASE WHEN T.id > 20 THEN 'a' ELSE 'Bb' END; CAST(T.doc ->> '$.n' AS text)",
+            CAST(T.filled AS text); hex(T.hash); CASE WHEN T.id > 20 THEN 'a' ELSE 'Bb' END; CAST(T.doc ->> '$.n' AS text);
+            CAST(T.plain AS text); CAST(T.text_bin AS text); CAST(T.text_cs AS text); CAST(T.text_uni AS text); CAST(T.text_latin AS text);
+            lower(T.doc ->> '$.n'); ('a' || T.n)",
         lists: "names",
         elements: "T.plain; T.bytes; 'b'; '7'",
         claims: r#""a"; "A"; "ab"; "b"; ""; "7"; "07"; "true""#,

@@ -16,7 +16,8 @@ const FAMILIES: &[Family] = &[
         values: "0; 1; 2; -3; 7; 9; 100; 0.1; 0.2; 0.3; 2.5; 5.0; 5; 0.7",
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
-        measures: "A::integer; A::numeric; A::float8; (A::numeric / 4); A::bigint; A::real; length(A::text); (A + 0.1 * 3); (A * (1 / 2))",
+        measures: "A::integer; A::numeric; A::float8; (A::numeric / 4); A::bigint; A::real; length(A::text); (A + 0.1 * 3); (A * (1 / 2));
+            (A / coalesce(2, 2.5)); (coalesce(NULL::float8, A) / 2); (CASE WHEN A > 0 THEN A ELSE NULL::numeric END / 2); (A * coalesce(NULL::float8, 0.1))",
         borrowed: "T.id; T.n; T.big; (T.stats ->> 'n')::numeric; (T.stats ->> 'n')::float8; (T.stats ->> 'i')::int; length(T.words)",
         lists: "list; amounts",
         claims: "0; 1; 2; 7; -3; 2.5; 100",
@@ -55,7 +56,8 @@ const FAMILIES: &[Family] = &[
         forms: OF_TEXT,
         measures: "length(A); position('b' IN A); length(A::text)",
         borrowed: "(T.doc ->> 'n'); (T.meta ->> 'n'); (T.raw ->> 'n'); (T.doc -> 'n' ->> 'k'); (T.doc -> 'n' ->> 0); T.id::text; T.n::text;
-            T.flag::text; T.level::text; T.key::text; T.price::text; T.day::text; T.double::text; T.at::text; (T.doc -> 'n')::text",
+            T.flag::text; T.level::text; T.key::text; T.price::text; T.day::text; T.double::text; T.at::text; (T.doc -> 'n')::text;
+            (T.doc -> 'n' ->> ((T.id % 2)::text)); (T.doc -> 'n' ->> (T.stats ->> 'i')); concat(T.n, 1.5)",
         lists: "tags",
         claims: r#""a"; "A"; "ab"; "b"; ""; "7"; "07"; "true""#,
         is_printed: true,

@@ -17,6 +17,16 @@ async fn a_constant_that_is_cast_to_a_real_is_one() {
         int | 5 | (a * 0.5::float8)::integer = 3 | none
         int | 5 | round(a / 2::float8) = 3 | none
         int | 3 | a = round(2.5::float8) | refused
+        int | 3 | a / coalesce(2, 2.5) <= 1 | refused
+        int | 3 | a / coalesce(2, NULL::numeric) <= 1 | refused
+        int | 3 | a / coalesce(2, 2.5::float8) <= 1 | refused
+        int | 3 | a = coalesce(3, 2.5) | none
+        int | 3 | a * coalesce(NULL::float8, 0.1) <= 0.3 | none
+        int | 3 | coalesce(NULL::float8, a) / 2 <= 1 | none
+        int | 3 | coalesce(NULL::real, a) / 2 <= 1 | none
+        int | 3 | coalesce(nullif(0.5, 0.5), a) / 2 <= 1 | none
+        int | 3 | CASE WHEN a > 0 THEN a ELSE NULL::numeric END / 2 <= 1 | none
+        int | 3 | coalesce(NULL::numeric, a) / 2 > 1 OR coalesce(NULL, a) / 2 > 1 | refused
         int | 3 | id IN (SELECT o.id FROM t AS o WHERE o.a * 0.1::float8 <= 0.3) | none
         bigint | 9007199254740993 | a * 1.0::float8 > 9007199254740992 | none
         bigint | 9007199254740993 | a = 9007199254740992::float8 | none

@@ -24,7 +24,7 @@ const OF_COLLATIONS: Wording = (
      who would gain rows. With `source`, a match of bytes has both sides in `hex(…)`",
 );
 const OF_KEYS: Wording = (
-    "a computed key of JSON that starts with `$` is read as a path, which can give a user another member",
+    "a computed key of JSON is read as a path if it starts with `$`, and as an index if it spells one, which can give a user another member",
     "under `config`, put `matches: source` to have it be a key, or `matches: powersync` to keep the present rows. With `source`, a \
      computed path needs `json_extract`",
 );

@@ -165,7 +165,7 @@ impl Plan {
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
             || (read().any(SourceTable::has_documents)
-                || values().any(|it| it.extracts_json() || it.any_part(&Expr::is_real_constant)))
+                || values().any(|it| it.extracts_json() || it.any_part(&Expr::has_a_fractional_type)))
                 && self.marks(definition) != earlier.marks(definition)
             || self.keeps_json_nulls != earlier.keeps_json_nulls
                 && values().any(|it| it.calls(Function::LegacyJsonNulls))

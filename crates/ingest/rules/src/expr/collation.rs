@@ -131,6 +131,11 @@ impl Collation {
     /// That of what MySQL's `->>` gives, which is `utf8mb4_bin`. No column has this value.
     pub const OF_MEMBERS: Self = Self { folding: Folding::None, ignores_padding: true, is_by_letter: false };
 
+    /// Whether it is `utf8mb4_0900_ai_ci`.
+    pub(crate) fn is_mysqls_default(self) -> bool {
+        self.folding == Folding::CaseAndAccents && !self.ignores_padding
+    }
+
     /// What stands for it in an expression.
     pub(crate) fn code(self) -> i64 {
         let folding = match self.folding {

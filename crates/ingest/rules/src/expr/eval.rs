@@ -376,13 +376,21 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         {
             number
         }
-        F::IntegerIfSpelt
+        F::IntegerIfSpelt | F::NumberIfPrinted
             if let Value::Text(text) = &a
                 && let Some(integer) = untyped::spelt_integer(text) =>
         {
             integer
         }
-        F::NumberIfSpelt | F::IntegerIfSpelt => a,
+        F::NumberIfPrinted
+            if let Value::Text(text) = &a
+                && let Ok(real @ Value::Real(number)) = scalar::parse_number(text)
+                && number.fract().abs() > 0.0
+                && text::of(real.borrowed()) == **text =>
+        {
+            real
+        }
+        F::NumberIfSpelt | F::IntegerIfSpelt | F::NumberIfPrinted => a,
         F::DateMicros => untyped::date(&a).map_or(Value::Null, |it| Value::Integer(it.saturated_micros())),
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),

@@ -85,7 +85,7 @@ functions! {
     /// The two above without `fixed_json_extract`.
     LegacyJsonField = "legacy->", Infix;
     LegacyJsonValue = "legacy->>", Infix;
-    /// A selector for the four above that names a member even if it starts with `$`.
+    /// A selector for the four above that names a member even if its text starts with `$` or spells an index.
     AsKey = "key", Syntax;
     /// Its argument, which is one of the four above, with any JSON that it gives written anew.
     Respelt = "respelt", Syntax;
@@ -146,6 +146,8 @@ functions! {
     NumberIfSpelt = "number_if_spelt", Syntax;
     /// The same for text that is just how an integer is written.
     IntegerIfSpelt = "integer_if_spelt", Syntax;
+    /// The same for a real too.
+    NumberIfPrinted = "number_if_printed", Syntax;
     /// Its argument. It fails on a number that has a fraction, or is too large for an integer.
     Whole = "whole", Syntax;
     /// Its first argument, which is arithmetic. If the second is true, that is done as on MongoDB's `Decimal128`.
@@ -456,6 +458,7 @@ impl Function {
                     | Number
                     | NumberIfSpelt
                     | IntegerIfSpelt
+                    | NumberIfPrinted
                     | Whole
                     | Collated
                     | Unsigned

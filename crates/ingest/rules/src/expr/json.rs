@@ -336,10 +336,12 @@ impl Extract {
 /// What a path that is a single key starts with. All of the rest is that key.
 const WHOLE_KEY: &str = "$\0";
 
-/// The selector, such that no path is read from it.
+/// The selector, such that neither a path nor an index is read from its text.
 pub fn as_key(selector: Value<'_>) -> Value<'_> {
     match &selector {
-        Value::Text(key) if key.starts_with('$') => Value::Text([WHOLE_KEY, key].concat().into()),
+        Value::Text(key) if key.starts_with('$') || key.parse::<u32>().is_ok() => {
+            Value::Text([WHOLE_KEY, key].concat().into())
+        }
         _ => selector,
     }
 }
@@ -410,7 +412,12 @@ fn extract_from<'a>(
     let name = text::of(selector.borrowed());
     match selector {
         Value::Integer(index) => descend(Step::Index(*index))?,
-        _ if let Some(key) = name.strip_prefix(WHOLE_KEY) => descend(Step::Key(key))?,
+        _ if let Some(key) = name.strip_prefix(WHOLE_KEY) => {
+            if opens_with(json, '[') {
+                return Ok(Value::Null);
+            }
+            descend(Step::Key(key))?
+        }
         _ if *name == *"$" && !is_valid(json) => return Err(MALFORMED),
         _ if let Some(path) = name.strip_prefix('$') => walk_path(path, descend)?,
         _ if how.legacy => name.split('.').map(Step::Key).try_for_each(descend)?,

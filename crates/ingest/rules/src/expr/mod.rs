@@ -69,6 +69,8 @@ pub enum Mark {
     Boolean,
     /// The path of a `json_extract`.
     Path,
+    /// A NULL of the type `numeric`.
+    Exact,
     /// A number such as 1e2, which is exact in Postgres and a real in MySQL.
     Exponent,
     /// A cast to `real`, which has 32 bits in Postgres.
@@ -183,10 +185,15 @@ impl<Leaf> Expr<Leaf> {
         matches!(self.as_literal(), Some(Value::Real(_)))
     }
 
+    /// Whether it is a constant whose type of number, which is no integer's, can decide that of a call.
+    pub fn has_a_fractional_type(&self) -> bool {
+        self.is_real_constant() || self.mark() >= Mark::Exact
+    }
+
     /// That of each constant which can have one.
     pub fn marks(&self) -> Vec<Mark> {
         match self {
-            Self::Literal(Literal(Value::Integer(0 | 1) | Value::Real(_), mark)) => vec![*mark],
+            Self::Literal(Literal(Value::Null | Value::Integer(0 | 1) | Value::Real(_), mark)) => vec![*mark],
             Self::Literal(Literal(Value::Text(path), mark)) if path.starts_with('$') => vec![*mark],
             Self::Call(_, arguments) => arguments.iter().flat_map(Self::marks).collect(),
             _ => Vec::new(),

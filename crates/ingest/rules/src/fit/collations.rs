@@ -70,7 +70,13 @@ fn stored_for<'c>(collations: &'c Collations, value: Computed<'c>) -> impl Itera
 }
 
 fn grants_by_a_member(value @ (selection, key): Computed) -> bool {
-    !selection.denies && is_member(key) && columns_in(value).is_empty()
+    !selection.denies && has_a_members_collation(key) && columns_in(value).is_empty()
+}
+
+/// Every function of text but a cast passes that on.
+fn has_a_members_collation(value: &Expr<Field>) -> bool {
+    let is_made_of_one = |it: &Expr<Field>| matches!(it, Expr::Call(function, operands) if function.makes_text() && operands.iter().any(has_a_members_collation));
+    is_member(value) || !value.calls(F::CastText) && value.any_choice(&is_made_of_one)
 }
 
 /// That of its first column of text, or else of its table.

@@ -2,11 +2,9 @@
 
 use bucketsync_model::Value;
 
-use crate::expr::json::Extract;
 use crate::expr::{Expr, Function as F};
-use crate::leaves::Document;
 use crate::plan::{Plan, Slot, Step};
-use crate::typing::{member_text, with_flag};
+use crate::typing::member_text;
 
 impl Plan {
     pub(super) fn read_named_members_as_text(&mut self) {
@@ -15,9 +13,6 @@ impl Plan {
                 .iter()
                 .map(|it| it.selections.first().is_some_and(|it| !self.reads_documents(it))),
         );
-        let user_id = self.inputs.iter().position(|it| {
-            matches!(&it.value, Expr::Call(F::AsKey, key) if key[0].is_member_named(&Document::Claims, "sub"))
-        });
         self.change_routes(|route| {
             let rows = Vec::from_iter(
                 route
@@ -25,7 +20,7 @@ impl Plan {
                     .iter()
                     .map(|it| matches!(it, Step::Lookup { definition, .. } if of_sql[*definition])),
             );
-            route.own_values().for_each(|it| fit(it, &rows, user_id.map(Slot::Connection)));
+            route.own_values().for_each(|it| fit(it, &rows));
         });
     }
 }
@@ -38,16 +33,9 @@ fn is_of_a_row(value: &Expr<Slot>, rows: &[bool]) -> bool {
             || is_of_a_row(&sides[0], rows))
 }
 
-fn fit(value: &mut Expr<Slot>, rows: &[bool], user_id: Option<Slot>) {
-    // The user's id is text, which names no element of an array.
-    if is_of_a_row(value, rows)
-        && let Expr::Call(_, sides) = value
-        && user_id.is_some_and(|it| sides[1] == Expr::Leaf(it))
-    {
-        with_flag(sides, Extract::KEY_ONLY);
-    }
+fn fit(value: &mut Expr<Slot>, rows: &[bool]) {
     let Expr::Call(function, operands) = value else { return };
-    operands.iter_mut().for_each(|it| fit(it, rows, user_id));
+    operands.iter_mut().for_each(|it| fit(it, rows));
     let meets_text = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList)
         && operands.iter().any(|it| matches!(it.as_literal(), Some(Value::Text(_))));
     if meets_text || *function == F::CastText {

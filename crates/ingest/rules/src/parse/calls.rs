@@ -181,9 +181,12 @@ impl Lowerer<'_, '_, '_> {
             return refuse("`concat` has the wrong number of arguments", "give it 1 to 32");
         }
         let mut whole = None;
-        for argument in arguments {
-            self.note_at(Form::Concat, &argument, self.sql.span(call))?;
-            let text = self.build(Function::CastText, [argument])?;
+        let ast::FunctionArguments::List(list) = &call.args else { unreachable!("it has arguments") };
+        for (argument, written) in arguments.into_iter().zip(&list.args) {
+            let text = self.build(Function::CastText, [argument.clone()])?;
+            // Postgres writes a number as the query does.
+            let is_as_written = argument.is_real_constant() && text == Expr::text(&written.to_string());
+            self.note_at(Form::Concat, if is_as_written { &text } else { &argument }, self.sql.span(call))?;
             let part = self.build(Function::Coalesce, [text, Expr::text("")])?;
             whole = Some(match whole {
                 Some(before) => self.build(Function::Concat, [before, part])?,

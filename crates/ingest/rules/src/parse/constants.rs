@@ -6,10 +6,10 @@ use bucketsync_model::Value;
 use super::query::{Form, Scalar};
 use crate::expr::{Expr, Failure, Function as F, Literal, Mark, as_real, compare};
 
-/// The value of a call that has only constants for arguments. What is computed from a real is one too.
+/// The value of a call that has only constants for arguments. What is computed from a real is one too, even if it is NULL.
 pub fn folded(call: &Scalar) -> Result<Scalar, Failure> {
     let value = call.eval(&|_| Ok(Value::Null))?.into_owned();
-    let (Expr::Call(function, arguments), Value::Real(_)) = (call, &value) else {
+    let (Expr::Call(function, arguments), Value::Real(_) | Value::Null) = (call, &value) else {
         return Ok(Expr::literal(value));
     };
     let is_negation = *function == F::Subtract && arguments[0] == Expr::integer(0);
@@ -22,9 +22,22 @@ pub fn folded(call: &Scalar) -> Result<Scalar, Failure> {
             Mark::Double
         }
         Some(widest) if function.computes() || function.chooses() => widest,
+        _ if value == Value::Null
+            && (*function == F::CastNumeric || passes_on_a_fraction(*function, arguments).is_some()) =>
+        {
+            Mark::Exact
+        }
         _ => Mark::None,
     };
     Ok(Expr::Literal(Literal(value, mark)))
+}
+
+/// The widest mark among the operands that keep this call from having an integer's type.
+fn passes_on_a_fraction(function: F, arguments: &[Scalar]) -> Option<Mark> {
+    let given =
+        arguments.iter().enumerate().filter(|(nth, _)| !function.tests_argument(*nth, arguments.len()));
+    let marks = given.filter(|(_, it)| it.has_a_fractional_type()).map(|(_, it)| it.mark());
+    marks.max().filter(|_| function.computes() || function.chooses())
 }
 
 /// `call` has only constants for arguments, and `folded` is its value.
@@ -42,6 +55,11 @@ pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
             let is_mixed = has(|it| matches!(it, Value::Text(_)))
                 && has(|it| matches!(it, Value::Integer(_) | Value::Real(_)));
             return is_mixed.then_some(Form::MixedConstants);
+        }
+        _ if *folded == Expr::NULL => return None,
+        _ if function.chooses() && matches!(folded.as_literal(), Some(Value::Integer(_))) => {
+            let is_real = passes_on_a_fraction(*function, arguments)? >= Mark::Exponent;
+            return Some(if is_real { Form::InexactConstant } else { Form::WholeNumeric });
         }
         F::RoundTo if folded.mark() != Mark::None => (F::RoundHalfEven, Form::InexactConstant),
         _ if folded.mark() == Mark::Single => {

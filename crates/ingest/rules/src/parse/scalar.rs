@@ -126,9 +126,11 @@ impl Lowerer<'_, '_, '_> {
         }
         let has_a_number =
             call.any_part(&|it| matches!(it.as_literal(), Some(Value::Integer(_) | Value::Real(_))));
+        let chooses_null =
+            function.chooses() && matches!(&call, Expr::Call(_, operands) if operands.contains(&Expr::NULL));
         let has_a_real =
-            matches!(&call, Expr::Call(_, operands) if operands.iter().any(Expr::is_real_constant));
-        if has_a_real || function.compares() && has_a_number && !call.marks().is_empty() {
+            matches!(&call, Expr::Call(_, operands) if operands.iter().any(Expr::has_a_fractional_type));
+        if has_a_real || chooses_null || function.compares() && has_a_number && !call.marks().is_empty() {
             let span = if *span == UNPLACED { self.sql.whole() } else { span.clone() };
             self.notes.push((Form::Markable, Test { value: call.clone(), span }));
         }
@@ -267,7 +269,7 @@ impl Lowerer<'_, '_, '_> {
                 let cast = self.build(function, [value])?;
                 return Ok(match (function, cast.as_literal()) {
                     (Function::CastBoolean, Some(&Value::Integer(flag))) => Expr::boolean(flag == 1),
-                    (_, Some(real @ Value::Real(_))) if *data_type == ast::DataType::Real => {
+                    (_, Some(real @ (Value::Real(_) | Value::Null))) if *data_type == ast::DataType::Real => {
                         Expr::Literal(Literal(real.clone(), Mark::Single))
                     }
                     _ => cast,

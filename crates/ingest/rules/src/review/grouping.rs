@@ -14,6 +14,7 @@ const MAX_PLACES: u32 = 10;
 
 pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     let Some(Grouped { grouping, span }) = &query.grouping else { return };
+    let has_source_matches = report.has_source_matches();
     let mut check = |value: &Scalar, test: &dyn Fn(&Type) -> Result<(), Misfit>| {
         let typed = typing.of(value);
         Judge { query, report }.check(&typed, Purpose::Value, Polarity::Either, span);
@@ -28,7 +29,13 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     grouping.by.iter().for_each(|value| check(value, &|of| check_equality(of, query.options)));
     grouping.order().iter().for_each(|it| check(&it.value, &|of| check_order(of, query.options)));
     for total in grouping.totals() {
-        check(&total.value, &|of| check_total(total.aggregate, of, query.options));
+        // Earlier releases took a constant for exact, and so accepted a sum that only a constant makes one of reals.
+        let was_exact = !has_source_matches
+            && total.aggregate == Aggregate::Sum
+            && is_real_by_a_constant(&typing.of(&total.value));
+        check(&total.value, &|of| {
+            if was_exact { Ok(()) } else { check_total(total.aggregate, of, query.options) }
+        });
     }
     let extremes =
         grouping.totals().iter().filter(|it| matches!(it.aggregate, Aggregate::Min | Aggregate::Max));
@@ -53,6 +60,13 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
             format!("{}.{} has no key, so its rows cannot be ranked or counted", table.schema, table.name);
         report.error(Problem::new(span.clone(), message, "give the table a primary key"));
     }
+}
+
+fn is_real_by_a_constant(value: &Typed) -> bool {
+    let is_real = |it: &&Typed| matches!(it.of.sql, Sql::Single | Sql::Real);
+    let mut reals = value.arguments.iter().filter(is_real).peekable();
+    is_real(&value)
+        && (value.expr.as_literal().is_some() || reals.peek().is_some() && reals.all(is_real_by_a_constant))
 }
 
 /// Whether an exact number is made of a quotient whose digits may never end, and is not rounded.

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, HashMap};
 use itertools::Itertools;
 
 use super::SourceTable;
-use super::types::Typing;
+use super::types::{Sql, Typing};
 use crate::diagnostic::report::Report;
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::expr::{Expr, Mark, Polarity};
 use crate::parse::query::{Form, Query, Scalar, Term};
-use crate::plan::{Fault, Plan};
+use crate::plan::{Fault, Plan, Stream};
 use crate::typing::Database;
 
 impl Plan {
@@ -38,8 +38,15 @@ impl Plan {
         }
         let (report, tables) = (Report::new(&self.queries.config), Vec::from_iter(tables));
         let counterparts = by_test.into_values().filter(|all| {
-            !all.iter().map(|it| it.2.value.marks()).all_equal()
-                && !all.iter().map(|it| meaning(&it.1.query, &it.2.value, &tables)).all_equal()
+            if all.iter().map(|it| it.2.value.marks()).all_equal() {
+                return false;
+            }
+            let (marks, operators): (Vec<_>, Vec<_>) =
+                all.iter().map(|it| meaning(&it.1.query, &it.2.value, &tables)).unzip();
+            // Earlier releases took a real in two spellings, so their configs are held only if one has given way to the other.
+            let are_served =
+                || !self.has_source_matches() && all.iter().all(|it| self.keeps_spelling(it.0, &it.2.value));
+            !marks.iter().all_equal() || !operators.iter().all_equal() && !are_served()
         });
         let mut faults = Vec::new();
         for (stream, split, test, pattern) in counterparts.flatten() {
@@ -59,10 +66,18 @@ impl Plan {
         faults.sort_by_key(|it| (it.error.place.bytes.start, it.definition));
         faults
     }
+
+    fn keeps_spelling(&self, stream: &Stream, written: &Scalar) -> bool {
+        let (marks, written) = (written.marks(), shape(written));
+        let read =
+            self.definitions_read_by(stream).into_iter().flat_map(|it| &self.definitions[it].selections);
+        read.flat_map(|it| it.values())
+            .any(|it| it.any_part(&|it| it.marks() == marks && shape(it) == written))
+    }
 }
 
 /// What the source makes of a value's marks: those of booleans and paths if it heeds them, and the operators that its reals get.
-fn meaning(query: &Query, value: &Scalar, tables: &[&SourceTable]) -> (Vec<Mark>, Option<Expr<()>>) {
+fn meaning(query: &Query, value: &Scalar, tables: &[&SourceTable]) -> (Vec<Mark>, Option<(bool, Expr<()>)>) {
     let no_parameters = BTreeMap::new();
     let typing = Typing::new(query, tables, &no_parameters);
     let typed = typing.of(value);
@@ -72,7 +87,11 @@ fn meaning(query: &Query, value: &Scalar, tables: &[&SourceTable]) -> (Vec<Mark>
         Database::Postgres => false,
     };
     let marks = value.marks().into_iter().filter(|_| is_heeded);
-    let lowered = (value.any_part(&Expr::is_real_constant))
-        .then(|| typed.lowered(Polarity::Either, &Term::clone).map_leaves(&mut |_| Expr::Leaf(())));
-    (marks.map(|it| if it >= Mark::Exponent { Mark::None } else { it }).collect(), lowered)
+    let lowered = (value.any_part(&Expr::has_a_fractional_type))
+        .then(|| (typed.of.sql == Sql::Integer, shape(&typed.lowered(Polarity::Either, &Term::clone))));
+    (marks.map(|it| if it >= Mark::Exact { Mark::None } else { it }).collect(), lowered)
+}
+
+fn shape<Leaf>(value: &Expr<Leaf>) -> Expr<()> {
+    value.map_leaves(&mut |_| Expr::Leaf(()))
 }

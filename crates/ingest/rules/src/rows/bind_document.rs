@@ -66,7 +66,7 @@ impl Binder<'_> {
         if self.selection.grouping.as_ref().is_some_and(|it| it.has_totals()) {
             synced = Expr::Call(Function::AsGrouped, vec![synced, self.tester.key(&bound.expr)]);
             // An id is text on tablets, so its type does not show.
-            if let number @ Expr::Call(Function::IntegerIfSpelt, _) = self.as_in_an_id(value, synced.clone())
+            if let number @ Expr::Call(Function::NumberIfPrinted, _) = self.as_in_an_id(value, synced.clone())
             {
                 synced = Expr::Call(Function::Sent, vec![number, Expr::integer(Sending::Plain as i64)]);
             }

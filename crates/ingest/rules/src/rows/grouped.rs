@@ -105,7 +105,7 @@ impl Binder<'_> {
             && grouping.has_totals()
             && grouping.by.iter().any(|it| gives(it) && is_merged(it))
         {
-            true => Expr::Call(Function::IntegerIfSpelt, vec![bound]),
+            true => Expr::Call(Function::NumberIfPrinted, vec![bound]),
             false => bound,
         }
     }

@@ -20,6 +20,9 @@ pub enum Purpose {
 impl Flaw {
     /// Whether a query may not have it, where this outcome of its call gives out a row or a value.
     pub fn is_refused(&self, polarity: Polarity, follows_collations: bool) -> bool {
+        if self.harm == Harm::SeldomDiffers {
+            return follows_collations;
+        }
         let may_grant =
             self.harm == Harm::IsStricter || self.harm == Harm::GoesByBytes && !follows_collations;
         !(may_grant && polarity == Polarity::True)

@@ -96,6 +96,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             it.is_test()
                 || it.gives_number()
                 || it.makes_text()
+                || it == F::AsKey && !self.entry.reads.is_empty()
                 || it == F::Hex && self.has_another_operator()
         })
     }

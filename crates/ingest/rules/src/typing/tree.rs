@@ -5,7 +5,7 @@ use bucketsync_model::Value;
 use super::letters::{Letters, depends_on_the_session, is_any_text_of_the_session};
 use super::storage;
 use super::table::{self, Entry, Operand};
-use super::types::{Database, NULL, NUMBER, Origin, Sql, TEXT, Type};
+use super::types::{Cast, Database, NULL, NUMBER, Origin, Sql, TEXT, Type};
 use crate::expr::{Expr, Function as F, Mark};
 use crate::source_types::{Quirks, ValueOptions};
 
@@ -65,7 +65,17 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         let database = operands.iter().map(|it| it.of.database).max().unwrap_or_default();
         // Beside any other number, Postgres widens a real of 32 bits.
         let stays_single = function.chooses() || operands.iter().any(|it| it.of.sql == Sql::Single);
-        for operand in operands.iter_mut().filter(|it| it.of.sql == Sql::Decimal) {
+        // A NULL's type matters only where it widens another choice.
+        let has = |test: fn(Sql) -> bool| operands.iter().any(|it| test(it.of.sql));
+        let (has_an_integer, has_a_numeric) =
+            (has(|it| it == Sql::Integer), has(|it| matches!(it, Sql::Numeric(_))));
+        let has_a_number = has_a_numeric || has(|it| matches!(it, Sql::Integer | Sql::Decimal | Sql::Single));
+        let is_heeded = |it: &&mut Self| match (it.of.sql, it.expr.mark()) {
+            (Sql::Null, Mark::Exact) => function.chooses() && has_an_integer && !has_a_numeric,
+            (Sql::Null, mark) => function.chooses() && has_a_number && mark > Mark::Exact,
+            (sql, _) => sql == Sql::Decimal,
+        };
+        for operand in operands.iter_mut().filter(is_heeded) {
             operand.of.sql = match (operand.expr.mark(), database) {
                 (Mark::Single, Database::Postgres) if stays_single => Sql::Single,
                 (Mark::Single | Mark::Double, Database::Postgres | Database::MySql)
@@ -85,7 +95,7 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             is_json_extract: self.expr.is_json_extract(),
             function: self.function(),
             choices: choices.into_iter().map(Self::operand).collect(),
-            cast_from: matches!(self.function(), Some(F::CastTimestamptz | F::CastDate))
+            cast_from: matches!(self.function(), Some(F::CastTimestamptz | F::CastDate | F::CastReal))
                 .then(|| self.arguments[0].operand().into()),
         }
     }
@@ -156,6 +166,16 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
             }
         },
         letters: Letters::of_call(function, operands),
+        cast: match function {
+            F::CastText if types[0].is_of_mysql() => match types[0].text.collation {
+                Some(collation) if !collation.is_mysqls_default() => Cast::OfCollatedText,
+                _ => types[0].cast.max(Cast::Plain),
+            },
+            _ if function.makes_text() || function.chooses() => {
+                values.clone().map(|(_, it)| it.cast).max().unwrap_or_default()
+            }
+            _ => Cast::Nothing,
+        },
         is_subject: false,
         may_be_subject: false,
         is_zero_null: false,

@@ -236,6 +236,17 @@ impl TextRules {
     }
 }
 
+/// What MySQL has cast to text within a value. A cast has the session's collation, and that weighs as much as a column's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Cast {
+    #[default]
+    Nothing,
+    /// A value with no collation, or with MySQL's default one.
+    Plain,
+    /// Text of another collation, which the cast takes away.
+    OfCollatedText,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Type<'t> {
     pub sql: Sql<'t>,
@@ -275,6 +286,8 @@ pub struct Type<'t> {
     /// What the declarations of the columns that it is computed from add to their types. Only refusals depend on it.
     pub quirks: Quirks,
     pub(super) letters: Letters,
+    /// Only refusals depend on it.
+    pub(super) cast: Cast,
 }
 
 impl<'t> Type<'t> {
@@ -476,6 +489,7 @@ impl<'t> Type<'t> {
             has_many_digits: self.has_many_digits || other.has_many_digits,
             subsecond_digits: self.subsecond_digits.max(other.subsecond_digits),
             quirks: self.quirks.with(other.quirks),
+            cast: self.cast.max(other.cast),
             ..if is_alike { self } else { Self::unknown().at(self.place) }
         }
     }

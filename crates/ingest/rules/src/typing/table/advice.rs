@@ -42,6 +42,10 @@ pub const OF_THE_SESSION: Advice = (
     "which MySQL compares under the collation of the session, and that is not known",
     "to compare bytes, put both sides in `hex(…)`; to ignore case, in `hex(lower(…))`",
 );
+pub const RECAST: Advice = (
+    "and MySQL gives its cast to text the collation of the session, which is not known",
+    "leave the cast out; to compare bytes, put both sides in `hex(…)`; to ignore case, in `hex(lower(…))`",
+);
 pub const HEX_IN_CAPITALS: Advice = (
     OF_THE_SESSION.0,
     "`hex` gives capitals, so write the other side in capitals too, or put it in `upper(…)`",

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::super::letters::{
     depends_on_the_session, has_letters, is_any_text_of_the_session, is_in_one_case,
 };
-use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
+use super::super::types::{Case, Cast, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits, is_long_constant};
@@ -114,8 +114,26 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             Flaw::of(&first.of, Harm::Strays, what, "write `CAST(COLUMN AS text)`")
         })
     });
+    let flaw = flaw.or_else(|| of_a_cast(operands));
     let reads = Vec::from_iter(makes_a_real.then_some(AS_REAL));
     Entry { pairs, reads, flaw, ..Entry::of_type(gives) }
+}
+
+/// What is wrong where MySQL compares under the collation of a cast, which is the session's, and queries would under another.
+fn of_a_cast(operands: &[Operand]) -> Option<Flaw> {
+    let is_of_the_session = |it: &&Operand| it.of.cast == Cast::Plain && it.of.text.collation.is_none();
+    let yields_to = |cast: &Operand, collation: Collation| match collation.folding {
+        // The session's character set prevails over any other.
+        Folding::Tailored(it) => !it.name().starts_with("utf8mb4") && has_letters(cast),
+        _ => collation == Collation::OF_MEMBERS && is_on_a_node(operands),
+    };
+    let prevails = |cast| operands.iter().filter_map(|it| it.of.text.collation).any(|it| yields_to(cast, it));
+    let (blamed, (what, fix)) = match operands.iter().find(|it| it.of.cast == Cast::OfCollatedText) {
+        _ if operands.iter().filter(|it| it.of.sql != Sql::Null).count() < 2 => return None,
+        Some(cast) => (cast, advice::RECAST),
+        None => (operands.iter().filter(is_of_the_session).find(|it| prevails(it))?, advice::TWO_COLLATIONS),
+    };
+    Some(Flaw::of(&blamed.of, Harm::SeldomDiffers, what, fix))
 }
 
 /// Whether MySQL would compare a constant under a collation that a member, a cast or a column elsewhere in the list brings along.
@@ -399,11 +417,6 @@ impl Sides<'_, '_, '_> {
     fn texts(self) -> Option<Pair> {
         let (mut rules, sides) = (self.a.of.text.with(self.b.of.text), [self.a, self.b]);
         rules.sorts_by_language |= sides.into_iter().any(is_any_text_of_the_session);
-        // The session's character set prevails over any other, and its collation with it.
-        let is_a_cast =
-            |it: &Operand| it.of.is_cast_in_mysql() && has_letters(it) || is_any_text_of_the_session(it);
-        let has_another_set = matches!(rules.collation.map(|it| it.folding), Some(Folding::Tailored(it)) if !it.name().starts_with("utf8mb4"));
-        rules.has_two_collations |= has_another_set && sides.into_iter().any(is_a_cast);
         let is_looser =
             |a: TextRules, b: TextRules| (a.case, a.inexact_collation()) > (b.case, b.inexact_collation());
         let blamed = if is_looser(self.b.of.text, self.a.of.text) { self.mirrored() } else { self };
@@ -557,6 +570,13 @@ impl Sides<'_, '_, '_> {
             // The plan's fit has a member meet the claim's text.
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
+            (_, _, true)
+                if is_text
+                    && is_of_mysql
+                    && b.text.inexact_collation().is_some_and(|it| !it.is_mysqls_default()) =>
+            {
+                self.misses(advice::TWO_COLLATIONS)
+            }
             (_, _, true) if is_text && !b.text.is_exact() => self.misses(advice::KEEPS_ITS_TYPE),
             // The plan's fit has a node read the source's text of such a member.
             (Untyped(Member), Quoted, true)

@@ -20,7 +20,7 @@ pub struct Operand<'e, 't> {
     pub function: Option<F>,
     /// The values that it chooses among, if it is a `CASE`, a `coalesce` or a `nullif`.
     pub choices: Vec<Self>,
-    /// What it is cast from, if it is a cast to `timestamptz` or `date`.
+    /// What it is cast from, if it is a cast to `timestamptz`, `date` or `real`.
     pub cast_from: Option<Box<Self>>,
 }
 
@@ -94,6 +94,8 @@ pub enum Harm {
     IsStricter,
     /// The same, where the source follows a collation and no node can. Only a config that matches by bytes may have it.
     GoesByBytes,
+    /// A test may differ for a few texts, such as those with spaces at their ends. Only a config with an earlier release's matches may have it.
+    SeldomDiffers,
     /// A test may also be true where it is false in the source.
     Strays,
     /// A function may give another value.

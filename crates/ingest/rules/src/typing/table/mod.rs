@@ -20,7 +20,7 @@ pub use self::choices::selected_choice;
 pub use self::comparisons::{between, condition};
 use self::entry::is_on_a_node;
 pub use self::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie};
-use super::types::Sql;
+use super::types::{Origin, Sql};
 use crate::expr::Function as F;
 use crate::source_types::ValueOptions;
 
@@ -28,6 +28,10 @@ pub fn look_up<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOpti
     let listed = match function {
         // Their operands are judged as [conditions](condition).
         F::And | F::Or | F::Not | F::SqlAnd | F::SqlOr | F::SqlNot => Some(Entry::giving(Sql::Boolean)),
+        // The source has text for a member that is a number.
+        F::AsKey if operands[0].of.sql == Sql::Untyped(Origin::Member) && !is_on_a_node(operands) => {
+            Some(Entry::of_type(operands[0].of).reading([Read::MemberText]))
+        }
         F::Field | F::Present | F::NullIfAbsent | F::AsKey => Some(Entry::of_type(operands[0].of)),
         F::HasField | F::IfNotFound => Some(Entry::giving(Sql::Boolean)),
         _ if function.compares() => return comparisons::entry(function, operands, options),

@@ -251,7 +251,10 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
     }
     if function == F::CastInteger
         && value.of.is_of_mysql()
-        && value.values().iter().any(|it| it.function == Some(F::CastReal))
+        && value.values().iter().any(|it| {
+            it.function == Some(F::CastReal)
+                && it.cast_from.as_ref().is_none_or(|it| !matches!(it.of.sql, Sql::Boolean | Integer))
+        })
     {
         let message = "MySQL cuts the fraction off a cast to `real`, and rounds any other real";
         let flaw = Flaw::new(Harm::OtherValue, message, "put the real in `round(…)` or `floor(…)`");

@@ -2,10 +2,10 @@
 
 use bucketsync_model::Value;
 
-use super::super::types::{Case, Origin, Sql};
+use super::super::types::{Case, Cast, Origin, Sql};
 use super::advice::*;
 use super::entry::{Comparison, Flaw, Harm, Operand, Read};
-use super::numbers::has_lost_digits;
+use super::numbers::{has_lost_digits, is_long_constant};
 use super::spelling::starts_with_a_date;
 use super::text::as_text;
 use crate::expr::Function as F;
@@ -87,6 +87,11 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                 "write a number without quotes, or `CAST(COLUMN AS numeric)`; for infinity, write 9e999",
             ),
         ),
+        F::Instr
+            if let Some(of) = find(&|it| it.of.cast != Cast::Nothing && it.of.text.collation.is_none()) =>
+        {
+            (of, (RECAST.0, "leave the cast out, or compute it in a column of the table"))
+        }
         F::Instr | F::Replace | F::SplitPart
             if let Some(of) =
                 find(&|it| it.of.text.case != Case::Exact || it.of.text.collation.is_some()) =>
@@ -157,7 +162,11 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         (Sql::Untyped(Origin::Field), Sql::Quoted) => IS_NO_TEXT,
         (Sql::Untyped(Origin::Member), Sql::Untyped(Origin::Member)) if !how.is_order() => (
             "which the source compares with another as text, so 1 does not equal 1.0",
-            "put both in `CAST(… AS text)`",
+            if a.of.is_of_mysql() {
+                "put both sides in `hex(…)`"
+            } else {
+                "put both in `CAST(… AS text)`"
+            },
         ),
         (Sql::Untyped(Origin::Field | Origin::Member | Origin::Element), _) => (
             "whose type is not known, so the source may compare it otherwise",
@@ -169,6 +178,9 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         (Sql::Numeric(_), _) if !b.of.sql.is_number() => SAME_DIGITS,
         (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_NUMERIC),
         _ if a.of.sql.is_number() && b.of.sql.is_number() => {
+            if is_long_constant(a) || is_long_constant(b) {
+                return plain(TOO_LARGE);
+            }
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
         }
         (_, Sql::Untyped(_)) if a.of.sql.is_number() && b.choices.iter().any(|it| it.text().is_some()) => {

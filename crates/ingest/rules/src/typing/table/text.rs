@@ -246,6 +246,10 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     if function != F::CastText && texts.iter().any(is_member) {
         rules.collation.get_or_insert(Collation::OF_MEMBERS);
     }
+    // A cast has the session's collation. One that ignores case is near that, and stays for the configs that may have such a cast.
+    if function == F::CastText && texts[0].of.is_of_mysql() {
+        rules.collation.take_if(|it| !it.folding.ignores_case());
+    }
     // Functions of `citext` give plain text.
     if rules.case == Case::Ignored {
         rules.case = Case::Exact;
