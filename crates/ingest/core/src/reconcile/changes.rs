@@ -189,6 +189,69 @@ mod tests {
         }));
     }
 
+    /// Otherwise a small table that is truncated more often than a large one can be read would end every attempt.
+    #[test]
+    fn a_table_that_has_ended_a_move_or_a_verification_is_read_first_in_the_next() {
+        let (responder, _asker) = tokio::sync::oneshot::channel();
+        let verification =
+            crate::reconcile::verify::Verification::new(false, responder, tokio::time::Instant::now());
+        for purpose in [a_move(), Purpose::Verify(verification.into())] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut writer = crate::writer::open_for_tests(&RowIndex::open(directory.path()).unwrap());
+            let (writer, mut copies) = (&mut writer.of(SourceId::FIRST), Copies::new(1, 0));
+            let ids = [1, 2, 3].map(TableId);
+            let table = |id| {
+                (id, SyncedTable::new(TableName { schema: "public".into(), name: format!("{id:?}") }, None))
+            };
+            writer.source_mut().tables.restore(ids.map(table).into(), Default::default());
+            let read = |copies: &mut Copies, writer: &mut SourceWriter, purpose| {
+                copies.start_reconciliation(writer, purpose, ids.into());
+                copies.reconciliations.values_mut().for_each(|it| it.stage = Stage::Reading);
+                Vec::from_iter(copies.reconciliations[&copies.last_reconciliation].unread().map(|it| it.0))
+            };
+            assert_eq!(read(&mut copies, writer, purpose), [1, 2, 3]);
+            copies.outdate_snapshot_of(writer, ids[2]);
+            let again = copies.verifications.pop_front().map_or_else(a_move, |it| Purpose::Verify(it.into()));
+            assert_eq!(read(&mut copies, writer, again), [3, 1, 2]);
+            // The source's reader can be the first to see the truncation.
+            let rewritten = bucketsync_source_api::Error::Transient("it was rewritten".into()).into();
+            copies.fail_tables(writer, copies.last_reconciliation, &ids[1..2], &rewritten);
+            assert_eq!(read(&mut copies, writer, a_move()), [2, 3, 1]);
+
+            copies.consider_precedence(writer, copies.last_reconciliation);
+            assert!(copies.precedence.is_none());
+            copies.outdate_snapshot_of(writer, ids[2]);
+            assert_eq!(read(&mut copies, writer, a_move()), [3, 2, 1]);
+            copies.consider_precedence(writer, copies.last_reconciliation);
+            assert!(copies.precedence.is_some(), "the stream has ended it twice by one table");
+        }
+    }
+
+    #[test]
+    fn a_verification_yields_only_once_to_the_copy_of_a_table_that_is_done() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = crate::writer::open_for_tests(&RowIndex::open(directory.path()).unwrap());
+        let (writer, mut copies) = (&mut writer.of(SourceId::FIRST), Copies::new(1, 0));
+        let (ids, (responder, _asker)) = ([JOBS, TableId(2)], tokio::sync::oneshot::channel());
+        let table =
+            |id| (id, SyncedTable::new(TableName { schema: "public".into(), name: format!("{id:?}") }, None));
+        let mut tables = ids.map(table);
+        tables.iter_mut().for_each(|it| it.1.need = None);
+        writer.source_mut().tables.restore(tables.into(), Default::default());
+        copies.has_no_lingering_table = true;
+        copies.request_verification(false, responder, writer.now.instant);
+        let went_on = [JOBS, JOBS, ids[1]].map(|in_need| {
+            if let Some(verification) = copies.verifications.pop_front() {
+                copies.start_reconciliation(writer, Purpose::Verify(verification.into()), ids.into());
+            }
+            copies.reconciliations.values_mut().for_each(|it| _ = it.tables.shift_remove(&JOBS));
+            writer.source_mut().tables.edit(in_need).require(CopyReason::Repair, "it was truncated");
+            copies.tend(writer).unwrap();
+            !copies.reconciliations.is_empty()
+        });
+        assert_eq!(went_on, [false, true, false]);
+    }
+
     /// It has left out the rows whose time seemed to be over.
     #[test]
     fn a_copy_ends_if_the_clocks_go_back() {

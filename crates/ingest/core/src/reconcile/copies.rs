@@ -11,7 +11,7 @@ use bucketsync_source_api::{CommitId, Position};
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
-use super::precedence::{Precedence, PutOff};
+use super::precedence::{Precedence, PutOff, Spoiler};
 use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{ReconciliationId, Start, TableStep};
 use super::trace::Trace;
@@ -49,6 +49,7 @@ pub struct Copies {
     pub(super) incomplete: Incomplete,
     pub tenants: super::tenants::TenantCopies,
     pub(super) backoffs: BTreeMap<TableId, Backoff>,
+    pub(super) spoilers: BTreeMap<TableId, Spoiler>,
     /// The tables whose copies wait for a changeover, since when, and why.
     pub(super) waits: BTreeMap<TableId, Wait>,
     /// How many snapshots in a row took longer than the stream would wait.

@@ -5,12 +5,18 @@
 //!
 //! Every tablet waits meanwhile, so the stop has a limit that grows with the readers' wait. After a stop that was too short, there is none
 //! until the limit has doubled.
+//!
+//! A move or a verification needs all of its tables from one snapshot, and a table that is done cannot spoil that. So it first reads the
+//! tables that have ended such a read, as one does that a job keeps truncating, and the stream stops only for those.
 
 use std::time::Duration;
 
+use bucketsync_row_index::TableId;
+use itertools::Either;
 use tokio::time::Instant;
 
 use super::Copies;
+use super::reconciliation::Reconciliation;
 use super::step::ReconciliationId;
 use crate::state::PublishGate;
 use crate::writer::SourceWriter;
@@ -44,6 +50,22 @@ impl PutOff {
     }
 }
 
+/// A table that has ended a move or a verification.
+#[derive(Default)]
+pub(super) struct Spoiler {
+    /// The last of those.
+    pub last: ReconciliationId,
+    /// Since one of them last got through the table.
+    pub put_off: PutOff,
+}
+
+impl Spoiler {
+    pub fn note(&mut self, ended: ReconciliationId, began: Instant) {
+        self.last = ended;
+        self.put_off.note(began);
+    }
+}
+
 /// The stream's stop.
 pub(super) struct Precedence {
     /// Until it has ended.
@@ -55,16 +77,24 @@ impl Copies {
     /// Call it when the stream has reached this reconciliation's snapshot.
     pub(super) fn consider_precedence(&mut self, writer: &SourceWriter, id: ReconciliationId) {
         let (now, do_all_wait) = (writer.now.instant, writer.publish_gate() == PublishGate::AwaitRepair);
-        let tables = &self.reconciliations[&id].tables;
-        let backoffs = self.backoffs.iter_mut().filter(|(table, _)| tables.contains_key(table));
-        if let Some(limit) = backoffs.filter_map(|(_, it)| it.put_off.take_limit(now, do_all_wait)).max() {
+        let Reconciliation { purpose, tables, .. } = &self.reconciliations[&id];
+        let put_off = match purpose.needs_all_tables() {
+            true => Either::Left(self.spoilers.iter_mut().map(|(table, it)| (table, &mut it.put_off))),
+            false => Either::Right(self.backoffs.iter_mut().map(|(table, it)| (table, &mut it.put_off))),
+        };
+        let put_off = put_off.filter(|(table, _)| tables.contains_key(*table));
+        if let Some(limit) = put_off.filter_map(|(_, it)| it.take_limit(now, do_all_wait)).max() {
             self.precedence = Some(Precedence { copy: Some(id), until: now + limit });
         }
     }
 
     pub(super) fn tend_precedence(&mut self, now: Instant) {
+        let is_put_off =
+            |table: &TableId| self.spoilers.get(table).is_some_and(|it| it.put_off.times >= PUT_OFF_BEFORE);
+        let is_awaited =
+            |it: &Reconciliation| !it.purpose.needs_all_tables() || it.tables.keys().any(is_put_off);
         if let Some(stop) = &mut self.precedence
-            && stop.copy.take_if(|id| !self.reconciliations.contains_key(id)).is_some()
+            && stop.copy.take_if(|id| !self.reconciliations.get(id).is_some_and(is_awaited)).is_some()
         {
             stop.until = now + SERVING;
         }

@@ -1,11 +1,11 @@
 //! One snapshot, and the tables that are compared with it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketsync_model::OpId;
 use bucketsync_row_index::TableId;
 use bucketsync_source_api::{CommitId, Contents, Position, TableName, Tuple};
+use indexmap::IndexMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -24,6 +24,13 @@ pub enum Purpose {
     Refetch,
     /// To read these tenants' rows.
     Move(super::tenants::Arrivals),
+}
+
+impl Purpose {
+    /// Whether it ends if one of its tables is taken out.
+    pub fn needs_all_tables(&self) -> bool {
+        matches!(self, Self::Move(_) | Self::Verify(_))
+    }
 }
 
 pub enum Stage {
@@ -55,7 +62,7 @@ pub struct Reconciliation {
     pub purpose: Purpose,
     pub stage: Stage,
     /// The tables that are not done yet. They are read in this order.
-    pub tables: BTreeMap<TableId, ReconciliationTable>,
+    pub tables: IndexMap<TableId, ReconciliationTable>,
     pub touched: Touched,
     /// The end of a later snapshot, whose rows wait until the stream has passed it.
     pub renewal: Option<(Position, oneshot::Sender<()>)>,

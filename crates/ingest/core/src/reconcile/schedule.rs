@@ -3,12 +3,14 @@
 //! A repair holds tablets back, so it waits neither for a deploy nor for another table's long copy: it gets a reconciliation of
 //! its own. A table that cannot be read holds up no other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_row_index::TableId;
 use bucketsync_source_api::{Error, RowScope};
+use indexmap::IndexMap;
 use itertools::Itertools;
 use tokio_util::sync::CancellationToken;
 
@@ -117,7 +119,20 @@ impl Copies {
             );
         }
         if let Some(verification) = reconciliation.verification() {
-            if verification.is_abandoned() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
+            let is_abandoned = verification.is_abandoned();
+            // Postgres's TRUNCATE brings a copy, which would end every verification. One that is done with such a table goes on, unless
+            // other rows are placed by that table's.
+            let is_no_matter = |table: TableId, it: &SyncedTable| {
+                self.spoilers.contains_key(&table)
+                    && !reconciliation.tables.contains_key(&table)
+                    && self.rules.readers(it.names()).all(|it| self.rules.joins().role(it.id).is_none())
+            };
+            let due =
+                writer.tables_in_need().find(|&(table, it)| it.need.is_some() && !is_no_matter(table, it));
+            if let Some((table, _)) = due {
+                self.spoilers.entry(table).or_default().last = id;
+            }
+            if is_abandoned || due.is_some() {
                 self.end_reconciliation(id);
             }
         } else if reconciliation.is_of_tables() && reconciliation.advanced_at + SLOW_TABLE <= now {
@@ -194,8 +209,12 @@ impl Copies {
         &mut self,
         writer: &mut SourceWriter,
         purpose: Purpose,
-        ids: Vec<TableId>,
+        mut ids: Vec<TableId>,
     ) {
+        self.spoilers.retain(|id, _| writer.source().tables.get(id).is_some());
+        let last_spoilt =
+            |id: &TableId| self.spoilers.get(id).filter(|_| purpose.needs_all_tables()).map(|it| it.last);
+        ids.sort_by_key(|id| (Reverse(last_spoilt(id)), *id));
         let when_awaited = self.when_awaited(&purpose, &ids);
         let (state, is_copy) = (writer.state(), matches!(purpose, Purpose::Copy));
         let is_taken = |&id: &TableId| match purpose {
@@ -233,7 +252,7 @@ impl Copies {
                 withdrawn: CancellationToken::new(),
             }
         };
-        let tables: BTreeMap<_, _> = ids.into_iter().map(|id| (id, reconciliation_table(id))).collect();
+        let tables: IndexMap<_, _> = ids.into_iter().map(|id| (id, reconciliation_table(id))).collect();
         let need = tables.keys().find_map(|id| writer.source().tables[id].need.as_ref());
         let reconciliation = Reconciliation {
             reason: need.map_or("the buckets are being verified", |need| &need.reason).to_owned(),
@@ -275,14 +294,15 @@ impl Copies {
     /// Takes a table out of a reconciliation. A verification or a move needs all of its tables.
     pub(super) fn withdraw(&mut self, id: ReconciliationId, table: TableId) {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
-        reconciliation.tables.remove(&table);
+        reconciliation.tables.shift_remove(&table);
         if reconciliation.is_refetch() {
             self.incomplete.end_snapshot(table);
         }
-        if reconciliation.tables.is_empty()
-            || reconciliation.is_move()
-            || reconciliation.verification().is_some()
-        {
+        let needs_all = reconciliation.purpose.needs_all_tables();
+        if needs_all {
+            self.spoilers.entry(table).or_default().note(id, reconciliation.began_at);
+        }
+        if needs_all || reconciliation.tables.is_empty() {
             self.end_reconciliation(id);
         }
     }
@@ -310,6 +330,10 @@ impl Copies {
         stop: &Stop,
     ) {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
+        if let ([table], true) = (tables, reconciliation.purpose.needs_all_tables()) {
+            // The stream need not stop for this, since it is not the cause.
+            self.spoilers.entry(*table).or_default().last = id;
+        }
         let mut is_lasting = false;
         if let Some(verification) = reconciliation.verification() {
             is_lasting = !verification.postpone(stop, writer.now.instant);

@@ -191,8 +191,7 @@ impl Copies {
         if !is_verification && !reconciliation.tables.keys().all(|id| is_only_filed_again(writer, *id)) {
             writer.note_change(if let End::At(end) = end { end } else { writer.progress().position });
         }
-        let (is_refetch, is_copy) =
-            (reconciliation.is_refetch(), matches!(reconciliation.purpose, Purpose::Copy));
+        let is_refetch = reconciliation.is_refetch();
         let is_awaited = !reconciliation.is_of_tables() || writer.state().configs.active.is_none();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
@@ -206,7 +205,7 @@ impl Copies {
         let mut jobs = jobs.collect_vec();
         if is_refetch {
             self.begin_refetch(writer, &mut jobs);
-        } else if is_copy {
+        } else {
             self.consider_precedence(writer, id);
         }
         let scans = if is_verification { self.begin_sums(writer, id, &mut jobs)? } else { Vec::new() };
@@ -509,12 +508,17 @@ impl Copies {
             else {
                 continue;
             };
+            if let Some(spoiler) =
+                self.spoilers.get_mut(&table).filter(|_| reconciliation.purpose.needs_all_tables())
+            {
+                spoiler.put_off = Default::default();
+            }
             match reconciliation.purpose {
                 Purpose::Copy => self.finish_copy(writer, id, table),
                 Purpose::Move(_) => self.finish_tenants(id, table),
                 Purpose::Refetch => self.finish_refetch(writer, id, table)?,
                 Purpose::Verify(_) => {
-                    reconciliation.tables.remove(&table);
+                    reconciliation.tables.shift_remove(&table);
                     self.finish_verification(writer, id);
                 }
             }

@@ -131,7 +131,7 @@ impl Copies {
 
     pub(super) fn finish_tenants(&mut self, id: super::ReconciliationId, table: TableId) {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
-        reconciliation.tables.remove(&table);
+        reconciliation.tables.shift_remove(&table);
         if reconciliation.tables.is_empty()
             && let Some(Reconciliation { purpose: Purpose::Move(copied), .. }) =
                 self.reconciliations.remove(&id)
