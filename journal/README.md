@@ -621,7 +621,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [With `tenants`, a partition that took a renamed one's name took rows off tablets](bugs/several-sources/bug-a-reused-partition-name-took-a-row-away.md) | Fixed | 0.5.1 |
 | [A second cold start forgot that the disks had lost commits](bugs/several-sources/bug-a-second-restart-forgot-a-loss.md) | Fixed | 0.5.1 |
 | [A tenant on a shard that awaited a deploy was served with no rows](bugs/several-sources/bug-a-shard-that-awaited-a-deploy-showed-its-tenant-empty.md) | Fixed | 0.5.1 |
-| [A start waits for a lost shard if the directory has restarted too](bugs/several-sources/bug-a-start-waits-if-the-directory-restarted-too.md) | Fixed | 0.5.1 |
+| [A start waits for a lost shard if the directory has restarted too](bugs/several-sources/bug-a-start-waits-if-the-directory-restarted-too.md) | Open | |
 | [A write checkpoint passed a guest's write](bugs/several-sources/bug-a-write-checkpoint-passed-a-guests-write.md) | Fixed | 0.5.1 |
 | [Dropping a moved tenant's old partition made tablets download the tenant again](bugs/several-sources/bug-dropping-a-moved-partition-resent-the-tenant.md) | Fixed | 0.5.1 |
 | [Tens of thousands of new tenants stopped every tablet](bugs/several-sources/bug-many-new-tenants-stopped-every-tablet.md) | Fixed | 0.5.1 |
@@ -691,6 +691,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Ids that `*` made of keys collided between partitions](bugs/schema-changes/bug-ids-of-keys-collided-between-partitions.md) | Fixed | 0.5.1 |
 | [On MySQL, one ALTER that renames a key's column and shifts it holds tablets, and the advised deploy renames every row](bugs/schema-changes/bug-mysql-rename-of-a-shifted-key-holds.md) | Fixed | 0.5.1 |
 | [On MySQL, a swap of two key columns' names gave rows each other's ids](bugs/schema-changes/bug-mysql-key-swap-changed-the-ids.md) | Fixed | |
+| [A shard's new table sent masked values if it was read before another shard's migration](bugs/schema-changes/bug-a-shards-new-table-outran-a-lost-name.md) | Fixed | |
+| [On MySQL, a swap of key columns was missed while the table had another name](bugs/schema-changes/bug-mysql-key-trace-missed-a-renamed-table.md) | Fixed | |
+| [On MySQL, an online rename of a key column after a logged one held its readers](bugs/schema-changes/bug-mysql-stale-key-trace-held-readers.md) | Fixed | |
 
 ### Queries: bugs
 
@@ -811,6 +814,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The dry run counted a new shard's copies of rows as gains](bugs/deploys/bug-the-dry-run-counted-a-shards-copies-as-gains.md) | Fixed | 0.5.1 |
 | [The dry run missed new ids, and the release of a column that a pending mask kept back](bugs/deploys/bug-the-dry-run-gave-star-every-column.md) | Fixed | 0.5.1 |
 | [On MongoDB, `*` sent a new field that a pending deploy omits](bugs/deploys/bug-a-pending-deploy-leaked-a-new-field.md) | Fixed | |
+| [On MongoDB, an upgrade during a deploy took the fields from every row](bugs/deploys/bug-an-upgrade-during-a-deploy-stripped-fields.md) | Fixed | |
 
 ### Holds and timed grants: bugs
 
@@ -884,6 +888,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A known read replica with a new disk waited for the source](bugs/cluster/bug-a-replaced-replica-waited-for-the-source.md) | Fixed | 0.5.1 |
 | [Voters elected leaders for ever beside the record of another owner](bugs/cluster/bug-voters-elected-for-ever-beside-another-owner.md) | Fixed | 0.5.1 |
 | [Two voters split the vote twice](bugs/cluster/bug-two-voters-split-the-vote-twice.md) | Fixed | 0.5.1 |
+| [A read barrier waited for the entries of a lost log](bugs/cluster/bug-a-barrier-waited-for-a-lost-log.md) | Fixed | |
 
 ### Restores and cold starts: bugs
 
@@ -975,6 +980,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A lost record passed for a founding that was cut short](bugs/archive/bug-a-lost-record-passed-for-a-founding-that-was-cut-short.md) | Fixed in part | 0.5.0 |
 | [A restore from the archive hung for good if the log that it had just written was damaged](bugs/archive/bug-a-restore-hung-on-its-own-damaged-log.md) | Fixed | 0.5.1 |
 | [A record that had only an owner, beside an unmounted archive, let empty disks found a new cluster](bugs/archive/bug-an-owner-alone-founded-a-new-cluster.md) | Fixed | 0.5.1 |
+| [After a bulk job, a restore from the archive made tablets download everything](bugs/archive/bug-a-bulk-job-defeats-the-archive.md) | Fixed | |
 
 ### Upgrades: bugs
 
@@ -1207,6 +1213,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The simulation's judges excused too much, and three times too little](bugs/tests/bug-the-simulations-excuses-were-too-wide.md) | Fixed | 0.5.1 |
 | [What the testers of the second pass found, and the tests that changed](bugs/tests/the-second-pass-of-0-5-1.md) | Fixed | 0.5.1 |
 | [A removed voter raced its kill](bugs/tests/bug-a-removed-voter-raced-its-kill.md) | Fixed | 0.5.1 |
+| [Changed tests and judges of 0.5.1, read by a second model](bugs/tests/changed-tests-read-by-a-second-model.md) | Fixed | |
 
 ### Reviews of a release: bugs
 
