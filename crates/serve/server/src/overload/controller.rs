@@ -50,8 +50,6 @@ const LEADER_SHARE: f64 = 0.5;
 /// Of its open streams, a late leader refers this share each second.
 const SHED_PER_SECOND: f64 = 0.1;
 
-/// Downloads get another thread once their waits for the disk would leave this much of a core unused.
-const IDLE_CORES: f64 = 0.1;
 /// The most threads that wait for the disk beside those that compute. Three reads at once reach a default cloud volume's
 /// limit.
 pub const RESERVE_THREADS: usize = 6;
@@ -204,7 +202,7 @@ impl Controller {
             () if usage.blocked > 0.5 && usage.serving < 0.85 => Some(Resource::Disk),
             () => lacks_cpu.then_some(Resource::Cpu),
         };
-        let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01) - IDLE_CORES).ceil() as usize;
+        let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
         let crowds_cost = if fills_link { 1.0 } else { ramp(usage.crowds, COSTLY_CROWDS) };
         let crowd_delay =

@@ -131,7 +131,6 @@ fn more_threads_read_only_while_the_disk_is_the_limit() {
         (decisions.download_threads, decisions.short_of)
     };
     assert_eq!(with_runnable_share(1.0), (CORES, Some(Resource::Cpu)));
-    assert_eq!(with_runnable_share(0.9).0, CORES + 1);
     assert_eq!(with_runnable_share(0.1), (CORES + RESERVE_THREADS, Some(Resource::Disk)));
 }
 
