@@ -481,6 +481,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A deploy read its records twice, on the stream's thread](bugs/ingest/bug-a-deploy-read-its-records-twice.md) | Fixed | 0.5.1 |
 | [A sample let cold batches stall everyone](bugs/ingest/bug-a-sample-let-cold-batches-stall-everyone.md) | Fixed | 0.5.1 |
 | [A copy that was under way ended the repair for clocks that had gone back](bugs/ingest/bug-a-copy-ended-the-repair-for-clocks-that-went-back.md) | Fixed | 0.5.1 |
+| [On Postgres, steady truncations behind a late stream starve a table's readers](bugs/ingest/bug-truncates-starve-a-tables-readers.md) | Open | |
+| [Steady truncations of a small table kept a move and `verify` from ending](bugs/ingest/bug-truncates-starved-a-move-and-verify.md) | Fixed | |
 
 ### Postgres: bugs
 
@@ -778,6 +780,12 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A deploy followed a parent's collation without asking](bugs/queries/bug-a-parents-collation-changed-with-no-question.md) | Fixed | 0.5.1 |
 | [Eight rare values differed from the source](bugs/queries/bug-rare-values-differed-from-the-source.md) | Fixed | 0.5.1 |
 | [New seeds found ten more forms, most of them casts on MySQL](bugs/queries/bug-what-new-seeds-found-in-the-third-pass.md) | Fixed | |
+| [On MySQL, a cast to text kept its column's collation](bugs/queries/bug-a-cast-kept-its-columns-collation.md) | Fixed | |
+| [A computed text key indexed an array, and a folded constant lost its type](bugs/queries/bug-a-text-key-indexed-an-array.md) | Fixed | |
+| [The upgrade holds the text of a choice with `NULL::numeric`](bugs/queries/bug-a-typed-null-holds-a-cast-to-text.md) | Open | |
+| [The upgrade held queries that 0.5.0 had served rightly](bugs/queries/bug-the-upgrade-held-queries-that-were-right.md) | Fixed | |
+| [The upgrade turned a sum with a real constant into text](bugs/queries/bug-the-upgrade-turned-a-sum-into-text.md) | Fixed | |
+| [Two forms escaped the rules for casts and keys](bugs/queries/bug-two-forms-escaped-the-rules-for-casts-and-keys.md) | Fixed | |
 
 ### Deploys: bugs
 

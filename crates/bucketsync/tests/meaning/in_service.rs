@@ -51,6 +51,37 @@ async fn a_form_that_was_right_is_still_served_on_postgres() {
 }
 
 #[tokio::test]
+async fn a_sum_with_a_real_constant_keeps_its_value() {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(TYPES).unwrap();
+    let table = "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, who text, n int);
+        INSERT INTO t SELECT g, 'ann', g * 7 + 13 FROM generate_series(1, 40) AS g";
+    postgres.sql(table).unwrap();
+    let copied = copy_table(&postgres).await;
+    let mut service = Service::new(&copied);
+    service.is_fitted = false;
+    let query = "SELECT who AS id, sum(n * 1.1::float8) AS v FROM t GROUP BY who".into();
+    let request = Request { query, edition: Edition::Three, claims: Default::default() };
+    assert_eq!(service.serve(&request).unwrap().rows["ann"], 6886);
+}
+
+#[tokio::test]
+async fn known_issue_a_null_of_type_numeric_holds_a_cast_to_text() {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(TYPES).unwrap();
+    postgres
+        .sql(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)",
+        )
+        .unwrap();
+    check(
+        &copy_table(&postgres).await,
+        "(CASE WHEN n > 0 THEN n ELSE NULL::numeric END)::text = '5' | refused | refused
+        (CASE WHEN n > 0 THEN n ELSE NULL END)::text = '5' | 1 | 1",
+    );
+}
+
+#[tokio::test]
 #[ignore = "needs MySQL"]
 async fn a_form_that_was_right_is_still_served_on_mysql() {
     let mysql = MySql::start().unwrap();
@@ -64,6 +95,8 @@ async fn a_form_that_was_right_is_still_served_on_mysql() {
         old = 'p_' || n | 1 | 1
         CAST(CAST(n AS real) AS integer) = 5 | 1 | 1
         CAST(old AS text) = auth.user_id() | 2 | refused
+        old = CAST(auth.user_id() AS text) | 2 | refused
+        plain = CAST(auth.user_id() AS text) | 1 | 1 2
         CAST(old AS text) != 'ANN' | 1 | refused
         CAST(bin AS text) = auth.user_id() | 1 | refused
         CAST(bin AS text) != 'ann' | refused | refused

@@ -63,6 +63,8 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         jsonb, k text | '["read"]', '+0' | SELECT id, a ->> k AS v FROM t | same
         jsonb, k text | '{"0": "read"}', '0' | a ->> k = 'read' | same
         jsonb, k int | '["read"]', 0 | a ->> k = 'read' | same
+        jsonb, k int | '["read"]', 0 | a ->> (CASE WHEN k = 0 THEN '0' ELSE '1' END) = 'read' | same
+        jsonb, k int | '{"0": "read"}', 0 | a ->> (CASE WHEN k = 0 THEN '0' ELSE '1' END) = 'read' | same
         jsonb, b jsonb | '["read"]', '{"k": 0}' | a ->> (b ->> 'k') = 'read' | same
         jsonb, b jsonb | '["read"]', '{"k": 0}' | SELECT id, a ->> (b ->> 'k') AS v FROM t | same
         text | 'a' | concat(a, true) != 'at' | in quotes

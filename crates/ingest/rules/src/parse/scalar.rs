@@ -601,6 +601,10 @@ impl Lowerer<'_, '_, '_> {
     pub fn key(&mut self, selector: Scalar, place: Option<&ast::Expr>) -> Checked<Scalar> {
         let may_be_a_path = selector.any_choice(&|it| match it {
             Expr::Call(function, _) => !function.gives_number(),
+            // Typing sees only a lone constant that spells an index.
+            Expr::Literal(Literal(Value::Text(key), _)) => {
+                selector.as_literal().is_none() && key.parse::<u32>().is_ok()
+            }
             _ => it.as_literal().is_none(),
         });
         if !may_be_a_path || selector.is_written_path() || selector.gives_the_user() {

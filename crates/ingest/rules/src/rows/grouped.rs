@@ -1,13 +1,15 @@
 //! Works out a row's [group, and the values by which it is ranked or counted there](crate::groups).
 
+use bucketsync_model::Value;
+
 use super::bind::Binder;
 use super::{Bound, Cell, Failed, Row};
-use crate::expr::{Expr, Failure, Function};
+use crate::expr::{Expr, Failure, Function, Literal, Mark};
 use crate::fit::booleans::is_uncast;
 use crate::groups::{Aggregate, Direction, Input, Keeps, SEPARATOR, Sorting, Total, push_input};
 use crate::leaves::Field;
 use crate::plan::selection::{Member, Shape};
-use crate::typing::Database;
+use crate::typing::{Database, Sql};
 
 /// For a row's group and values together. Several of them fit a page of the row index, and in hexadecimal they leave room for a bucket's parameters.
 const MAX_BYTES: usize = 3000;
@@ -112,10 +114,32 @@ impl Binder<'_> {
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {
         let direction = Direction { is_descending: *aggregate == Aggregate::Max, ..Direction::default() };
+        let (written, mut value) = (self.expr(value).expr, value.clone());
+        if *aggregate == Aggregate::Sum
+            && matches!(self.tester.type_of_value(&written).sql, Sql::Single | Sql::Real)
+        {
+            take_constants_for_exact(&mut value);
+        }
+        let value = &value;
         let (of, plain) = (self.sorted(value, direction), self.expr(value));
         let input = Input::of(*aggregate, &self.tester.type_of_value(&plain.expr));
         let synced = Bound { expr: self.tester.synced(&plain.expr), ..plain };
         BoundTotal { input, of, synced }
+    }
+}
+
+/// A sum of reals is served only if constants alone make it one, and earlier releases took those for exact. An exact sum of rounded terms
+/// would have digits that the source's lacks.
+fn take_constants_for_exact(value: &mut Expr<Field>) {
+    match value {
+        Expr::Literal(Literal(Value::Real(_), mark)) => *mark = Mark::None,
+        Expr::Call(function, arguments) => {
+            let count = arguments.len();
+            let given =
+                arguments.iter_mut().enumerate().filter(|(nth, _)| !function.tests_argument(*nth, count));
+            given.for_each(|(_, it)| take_constants_for_exact(it));
+        }
+        _ => {}
     }
 }
 

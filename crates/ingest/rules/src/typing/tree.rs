@@ -171,6 +171,8 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
                 Some(collation) if !collation.is_mysqls_default() => Cast::OfCollatedText,
                 _ => types[0].cast.max(Cast::Plain),
             },
+            // A request is of no database, so what it meets tells whose cast this is.
+            F::CastText if types[0].is_requested => Cast::Plain,
             _ if function.makes_text() || function.chooses() => {
                 values.clone().map(|(_, it)| it.cast).max().unwrap_or_default()
             }

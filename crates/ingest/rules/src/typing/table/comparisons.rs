@@ -130,6 +130,7 @@ fn of_a_cast(operands: &[Operand]) -> Option<Flaw> {
     let prevails = |cast| operands.iter().filter_map(|it| it.of.text.collation).any(|it| yields_to(cast, it));
     let (blamed, (what, fix)) = match operands.iter().find(|it| it.of.cast == Cast::OfCollatedText) {
         _ if operands.iter().filter(|it| it.of.sql != Sql::Null).count() < 2 => return None,
+        _ if !operands.iter().any(|it| it.of.is_of_mysql()) => return None,
         Some(cast) => (cast, advice::RECAST),
         None => (operands.iter().filter(is_of_the_session).find(|it| prevails(it))?, advice::TWO_COLLATIONS),
     };

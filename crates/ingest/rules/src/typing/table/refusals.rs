@@ -88,7 +88,9 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
             ),
         ),
         F::Instr
-            if let Some(of) = find(&|it| it.of.cast != Cast::Nothing && it.of.text.collation.is_none()) =>
+            if let Some(of) = find(&|it| {
+                it.of.is_of_mysql() && it.of.cast != Cast::Nothing && it.of.text.collation.is_none()
+            }) =>
         {
             (of, (RECAST.0, "leave the cast out, or compute it in a column of the table"))
         }
