@@ -601,6 +601,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [On MongoDB, `nullif` of a claim matches nothing, so a denial by it withholds nothing](bugs/mongodb/bug-mongodb-nullif-of-a-claim-lifts-a-denial.md) | Fixed | 0.5.1 |
 | [On MongoDB, a reference that is stored in two types split its group](bugs/mongodb/bug-a-group-was-split-by-its-keys-spelling.md) | Fixed | 0.5.1 |
 | [On MongoDB, a `sub` that is a number had no order beside a field](bugs/mongodb/bug-a-numeric-user-id-had-no-order.md) | Fixed | 0.5.1 |
+| [A restart forgets a new field's name, and a pending deploy then takes the field away](bugs/mongodb/bug-a-restart-forgets-a-new-field.md) | Open | |
+| [`mongorestore --drop` beside running nodes leaves tablets with a part of a collection](bugs/mongodb/bug-mongorestore-leaves-a-part-of-a-collection.md) | Open | |
 
 ### Several sources: bugs
 
@@ -696,6 +698,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A shard's new table sent masked values if it was read before another shard's migration](bugs/schema-changes/bug-a-shards-new-table-outran-a-lost-name.md) | Fixed | |
 | [On MySQL, a swap of key columns was missed while the table had another name](bugs/schema-changes/bug-mysql-key-trace-missed-a-renamed-table.md) | Fixed | |
 | [On MySQL, an online rename of a key column after a logged one held its readers](bugs/schema-changes/bug-mysql-stale-key-trace-held-readers.md) | Fixed | |
+| [A MySQL shard on a replica held another shard's new table for ever](bugs/schema-changes/bug-a-replica-shard-held-a-new-table-for-ever.md) | Fixed | |
+| [After a loss of the disks, a shard's new table sent masked values](bugs/schema-changes/bug-lost-disks-confirmed-a-new-table.md) | Fixed | |
+| [The hold beside a mask costs a download, and holds some partitions](bugs/schema-changes/bug-the-hold-beside-a-mask-costs-downloads-and-waits.md) | Open | |
 
 ### Queries: bugs
 
@@ -955,6 +960,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Old disks resumed from a slot that had been made again on a restored source](bugs/restores/bug-old-disks-resumed-on-an-adopted-source.md) | Fixed | 0.5.1 |
 | [Whole dumps still passed for migrations, on all three databases](bugs/restores/bug-dumps-that-passed-for-migrations.md) | Fixed | |
 | [Imports, seed scripts and `OPTIMIZE TABLE` passed for dumps](bugs/restores/bug-imports-and-upkeep-passed-for-dumps.md) | Fixed | |
+| [Disks that are lost between a dump's load and `adopt` undo later deploys and revocations](bugs/restores/bug-disks-lost-before-adopt-undo-deploys.md) | Open | |
 
 ### The archive: bugs
 

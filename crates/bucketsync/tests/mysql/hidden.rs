@@ -126,6 +126,30 @@ async fn a_new_table_beside_a_mask_waits_for_a_migration_that_another_shard_has_
     }
 }
 
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_read_only_shard_does_not_hold_anothers_new_table_on_mysql() {
+    let table = |n| {
+        format!(
+            "CREATE TABLE t_{n} (id int PRIMARY KEY, a int, secret int); INSERT INTO t_{n} VALUES ({n}, 1, 999)"
+        )
+    };
+    let shards = [(); 2].map(|()| MySql::start().unwrap());
+    shards[0].sql(&table(1)).unwrap();
+    shards[1].sql(&format!("{}; SET GLOBAL super_read_only = 1", table(2))).unwrap();
+    let mut second = shards[1].connection();
+    second["id"] = "second".into();
+    let builder =
+        Cluster::builder(BINARY, &shards[0], &rules(r#"SELECT *, NULL AS secret FROM "t_%" AS jobs"#));
+    let builder =
+        builder.configure(|it| it["replication"]["connections"].as_array_mut().unwrap().push(second));
+    let (cluster, mut device) = (builder.voters(1).start().await.unwrap(), Device::new());
+    assert_eq!(row(&mut device, &cluster, "2").await, "a=1");
+
+    shards[0].sql(&table(3)).unwrap();
+    assert_eq!(row(&mut device, &cluster, "3").await, "a=1");
+}
+
 /// What a tablet has of a row whose `secret` is 999, after a migration that the node sees only once it is over.
 async fn after_unseen(migration: &str) -> String {
     let mysql = MySql::start().unwrap();

@@ -154,6 +154,16 @@ async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
 
 #[tokio::test]
 async fn a_new_table_beside_a_mask_waits_for_a_migration_that_another_shard_has_yet_to_send() {
+    outrun_a_migration(false).await;
+}
+
+#[tokio::test]
+async fn a_new_table_beside_a_mask_still_waits_after_a_loss_of_the_disks() {
+    outrun_a_migration(true).await;
+}
+
+/// One shard gets a table in the shape that the other has just been migrated to, and is read first.
+async fn outrun_a_migration(loses_disks: bool) {
     let [s1, s2] = [1, 2].map(|n| {
         let postgres = Postgres::start().unwrap();
         let table = format!("CREATE TABLE t_{n} (id int PRIMARY KEY, a int, title text, secret int)");
@@ -185,6 +195,13 @@ async fn a_new_table_beside_a_mask_waits_for_a_migration_that_another_shard_has_
     };
     let mend = async {
         await_report(node, "t_3 of source `s1` is new beside a mask").await;
+        if loses_disks {
+            let copies = || node.log().matches("has been copied table=public.t_3").count();
+            node.wipe().unwrap();
+            let earlier = copies();
+            node.start().unwrap();
+            wait_for("a new copy", async || (copies() > earlier).then_some(())).await.unwrap();
+        }
         proxy.stall(false);
     };
     tokio::join!(read, mend);

@@ -17,7 +17,7 @@ use crate::rows::rules::Rules;
 use crate::schema::masks::Peers;
 use crate::schema::source_tables::source_tables;
 use crate::schema::{Judge, Review, SourceSchema, fits};
-use crate::state::State;
+use crate::state::{SourceState, State};
 use crate::stop::Result;
 use crate::writer::{Confirmation, Intake, SourceWriter};
 use crate::{ProblemKind, Refusal};
@@ -182,10 +182,16 @@ fn inherit_pins(writer: &mut SourceWriter, rules: &Rules, schema: &SourceSchema)
 fn peers(writer: &SourceWriter) -> Peers {
     let sources = &writer.state().sources;
     let others = sources.ids().filter(|it| *it != writer.id);
-    Peers {
-        masks: others.flat_map(|it| sources[it].schema.masks.losing_names()).cloned().collect(),
-        are_read: writer.intake().confirmation == Some(Confirmation::Read),
+    let mut masks = Vec::from_iter(others.flat_map(|it| sources[it].schema.masks.losing_names()).cloned());
+    if sources.ids().any(|it| it != writer.id && is_unmet(&sources[it], &writer.intakes[it])) {
+        masks.extend(writer.source().schema.masks.pins().iter().map(|it| it.mask.clone()));
     }
+    Peers { masks, are_read: writer.intake().confirmation == Some(Confirmation::Read) }
+}
+
+/// Whether a source's record may have pins that the state knows nothing of, as after a loss of the disks.
+fn is_unmet(source: &SourceState, intake: &Intake) -> bool {
+    !intake.is_reviewed && source.schema.masks.pins().is_empty() && source.tables.values().next().is_none()
 }
 
 impl Pipeline {
@@ -199,7 +205,8 @@ impl Pipeline {
                 continue;
             }
             let is_awaited = |&it: &SourceId| {
-                it != id && !writer.intakes[it].is_leaving && masks.awaits(&all[it].schema.masks)
+                let (peer, intake) = (&all[it], &writer.intakes[it]);
+                it != id && !intake.is_leaving && (masks.awaits(&peer.schema.masks) || is_unmet(peer, intake))
             };
             // Some renames show only in the stream. But a stream that depends on this source would wait for the hold to end.
             let may_await_streams = all.ids().all(|it| !cluster.deploys.dependencies(it).contains(&id));
@@ -219,8 +226,7 @@ impl Pipeline {
                     sources[peer].session.iter_mut().for_each(|it| it.catalog.outdate());
                 }
                 if needs_stream {
-                    sources[peer].markers.complete_after(since);
-                    are_read &= sources[peer].markers.complete_as_of() > Some(since);
+                    are_read &= sources[peer].markers.read_past(since);
                 }
                 are_read &= writer.intakes[peer].is_reviewed;
             }

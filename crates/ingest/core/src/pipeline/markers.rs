@@ -171,6 +171,19 @@ impl Markers {
         }
     }
 
+    /// Whether the writer has all that the server at the source's address had before this moment. If not, it soon will.
+    /// Unlike [`Self::complete_as_of`], this comes true on a replica too.
+    pub fn read_past(&mut self, moment: Instant) -> bool {
+        self.primary.check_after(moment);
+        self.is_wanted |= !self.has_sent_after(moment);
+        self.passed.0.min(self.primary.checked()) > Some(moment)
+    }
+
+    fn has_sent_after(&self, moment: Instant) -> bool {
+        // A marker carries its time in whole microseconds.
+        self.sent_at >= Some(moment + Duration::from_micros(2))
+    }
+
     fn note_completeness(&mut self) {
         self.complete_as_of = self.complete_as_of.max(self.passed.0.min(self.primary.confirmed()));
     }
@@ -262,9 +275,7 @@ impl Markers {
     ) -> Option<impl Iterator<Item = SourceAction> + use<>> {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
-        // A marker carries its time in whole microseconds.
-        let is_later = |moment| self.sent_at >= Some(moment + Duration::from_micros(2));
-        self.is_wanted |= self.awaited.is_some_and(|moment| !is_later(moment));
+        self.is_wanted |= self.awaited.is_some_and(|moment| !self.has_sent_after(moment));
         self.has_unmarked = self.marked != writer.sum_mark();
         self.next_due(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);

@@ -28,6 +28,10 @@ pub struct PrimaryCheck {
     confirmed: Option<Instant>,
     /// Other sources wait until it is confirmed after this moment.
     awaited: Option<Instant>,
+    /// When the last check to have ended began, whatever it found.
+    checked: Option<Instant>,
+    /// A check is wanted after this moment, whatever it finds.
+    wanted: Option<Instant>,
 }
 
 impl PrimaryCheck {
@@ -43,8 +47,17 @@ impl PrimaryCheck {
         self.confirmed
     }
 
+    pub fn check_after(&mut self, moment: Instant) {
+        self.wanted = self.wanted.max(Some(moment));
+    }
+
+    pub fn checked(&self) -> Option<Instant> {
+        self.checked
+    }
+
     fn is_awaited(&self) -> bool {
         self.awaited.is_some() && self.confirmed <= self.awaited
+            || self.wanted.is_some() && self.checked <= self.wanted
     }
 
     pub fn waiting(&self) -> usize {
@@ -75,6 +88,7 @@ impl PrimaryCheck {
         if covered > 0 || self.is_awaited() {
             self.rested = self.began.map(|began| began + spacing);
         }
+        self.checked = self.began;
         if is_confirmed {
             self.confirmed = self.began;
         }

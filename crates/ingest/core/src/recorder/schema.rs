@@ -56,7 +56,7 @@ impl SchemaRecorder {
         let has_config = rules.active_plan().is_some() && !writer.state().identity.recorded.awaits_config();
         let SourceState { schema, tables, .. } = writer.source();
         let wanted = SchemaRecord {
-            pins: schema.masks.pins().to_vec(),
+            pins: schema.masks.pins_to_record(tables),
             tables: if has_config {
                 self.recorded.tables.updated(
                     schema,

@@ -103,6 +103,17 @@ impl Masks {
         &self.pins
     }
 
+    /// The pins for the source's record. Nodes that lose their disks would trust an unconfirmed table's numbers, so it is left out.
+    /// Numbers that are only places never stand in for names.
+    pub fn pins_to_record(&self, tables: &Tables) -> Vec<Pin> {
+        let mut pins = self.pins.clone();
+        let mut described = tables.values().flat_map(|it| &it.description);
+        if !self.unconfirmed.is_empty() && !described.any(|it| it.has_shifting_numbers) {
+            pins.iter_mut().for_each(|it| it.forget_tables(&self.unconfirmed));
+        }
+        pins
+    }
+
     /// Columns of this table have lost or gained these names, so any of them may now have masked values.
     pub fn note_renames(&mut self, table: &TableName, names: &[String]) {
         self.pins.iter_mut().for_each(|pin| pin.note_column_renames(table, names));

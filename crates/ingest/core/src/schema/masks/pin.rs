@@ -117,6 +117,12 @@ impl Pin {
         }
     }
 
+    pub(super) fn forget_tables(&mut self, tables: &BTreeSet<ObjectId>) {
+        let mut seen = self.by_table();
+        seen.retain(|oid, _| !tables.contains(oid));
+        self.set_seen(seen);
+    }
+
     pub(super) fn forget_names(&mut self, names: &BTreeSet<String>) {
         self.names.retain(|it| !names.contains(it));
     }
