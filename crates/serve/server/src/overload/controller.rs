@@ -193,7 +193,7 @@ impl Controller {
             is_leader: now.is_leader,
             peers: &now.peers,
         });
-        self.load.is_closed = referrals.is_closed || referrals.no_room == Some(NoRoom::NearlyFull);
+        self.load.is_closed = referrals.is_closed;
         let sheds = referrals.no_room == Some(NoRoom::Leading) && is_falling_behind;
 
         let is_overloaded = lasting_wait.max(self.backlog_age).max(now.update_wait) > OVERLOADED_WAIT;

@@ -11,7 +11,7 @@ const SESSIONS_MEMORY: Duration = Duration::from_secs(30);
 pub struct Load {
     /// How long a new tablet would wait for its session.
     pub wait: Duration,
-    /// Whether it wants no new tablets whatever the wait, as when it is nearly full or soon will be.
+    /// Whether it refers new tablets whatever the wait, as one does that is nearly full.
     pub is_closed: bool,
     /// Requests for a stream in the last ten seconds or so.
     pub arrivals: f32,

@@ -33,8 +33,7 @@ const WORST_WAIT_MEMORY: Duration = Duration::from_secs(60);
 
 /// This share is referred even if no tablet has been seen to reach the nodes with room. If these do, more follow.
 const SCOUTS: f64 = 0.04;
-/// A node fails its probe once quicker peers get this share of the tablets that reach open nodes. So the balancer is always left
-/// the quicker half of those, even after the quickest have filled up.
+/// A node fails its probe once this share of tablets reaches quicker peers. So the balancer is always left the quicker half.
 const STEERING_SHARE: f64 = 0.45;
 /// A nearly full node refers if this share of tablets finds a place, whatever the wait there. It would soon refuse them, which
 /// only adds to that wait.
@@ -116,14 +115,12 @@ impl Referrals {
         let may_pass_on =
             peers_wait.is_some_and(|wait| wait < REFERRAL_COST || now.peers.len() >= MANY_PEERS);
         let leaves_tablets_to_peers = now.is_leader && !self.needy_for.is_zero() && may_pass_on;
-        let open_peers_share = now.share_that_waits_under(Duration::MAX);
-        let peers_have_places = open_peers_share >= BETTER_THAN_REFUSAL;
+        let peers_have_places = now.share_that_waits_under(Duration::MAX) >= BETTER_THAN_REFUSAL;
         let avoids_refusals = now.is_nearly_full && peers_have_places;
         let is_closed =
             leaves_tablets_to_peers || avoids_refusals || now.is_nearly_full && peers_wait.is_some();
-        let open_share = (open_peers_share + now.share_of(now.load.arrivals)).max(BETTER_THAN_REFUSAL);
-        let is_slower = now.share_that_waits_under(now.lasting_wait.saturating_sub(REFERRAL_COST))
-            >= STEERING_SHARE * open_share;
+        let is_slower =
+            now.share_that_waits_under(now.lasting_wait.saturating_sub(REFERRAL_COST)) >= STEERING_SHARE;
 
         // All are referred once a third find room, which costs three referrals each.
         let chance_of_room = now.share_that_waits_under(2 * peers_wait.unwrap_or_default() + REFERRAL_COST);
@@ -179,11 +176,7 @@ impl Situation<'_> {
     /// The share of the cluster's recent arrivals that went to open peers whose wait is now under this.
     fn share_that_waits_under(&self, wait: Duration) -> f64 {
         let quick = self.peers.iter().filter(|peer| !peer.is_closed && peer.wait < wait);
-        self.share_of(quick.map(|peer| peer.arrivals).sum())
-    }
-
-    fn share_of(&self, arrivals: f32) -> f64 {
-        f64::from(arrivals) / self.total(|load| load.arrivals).max(1.0)
+        f64::from(quick.map(|peer| peer.arrivals).sum::<f32>()) / self.total(|load| load.arrivals).max(1.0)
     }
 }
 

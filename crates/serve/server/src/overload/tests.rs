@@ -416,19 +416,6 @@ fn a_node_that_is_full_or_soon_will_be_has_no_room_however_long_tablets_wait_on_
 }
 
 #[test]
-fn the_slowest_node_still_has_no_room_after_the_quickest_have_filled_up() {
-    let no_room = |open_peers_wait| {
-        let decisions = settled(|now| {
-            (now.applicants, now.tablets.sessions) = (500, 10);
-            now.peers = vec![Load { is_closed: true, ..ROOMY }; 12];
-            now.peers.extend([Load { wait: Duration::from_secs(open_peers_wait), ..ROOMY }; 6]);
-        });
-        decisions.no_room
-    };
-    assert_eq!([2, 20].map(no_room), [Some(NoRoom::Slower), None]);
-}
-
-#[test]
 fn a_slow_node_refers_reconnects_only_to_peers_that_have_room_but_a_full_one_to_any() {
     let refers = |(peers_wait, is_full): (u64, bool)| {
         let decisions = settled(|now| {
