@@ -25,3 +25,18 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
 - With no live updates, a node still finished only about 480 cold tablets a second. Each took six reads, which is near the disk's cap. First touches of pages were about 12% of the time, the tunnel took 0.6 cores, and the host 0.25.
 - Quick nodes reached their limit of 18,500 streams, so the slowest node set the tail.
 - A tablet's first connection makes a round trip to Postgres, to enrol, which spoils a first wave. Simulators on two cores were late in the wave of 30 s, which spoiled two runs.
+
+```text
+===== z1n new fd008bd3 27 zone 60 1799618437.8 0 shards 24 
+  wave.p50=0.76 wave.p99=20.84 wave.max=34.08 wave.unfinished=0 wave.finished_per_s=4084.137 wave.finished_p50=30.54 wave.finished_p90=65.54 wave.finished_max=86.51 wave.servers_finished_p50=86.51 wave.servers_finished_p90=86.51 wave.servers_finished_max=86.51
+  wave.commit_to_tablet_p50=0.52 wave.commit_to_tablet_p99=6.68 wave.refusals=847 wave.renewals=17070 wave.failures=71507 wave.resets=103368 wave.wire_mb=24021.513 wave.simulator_delay_p99=0.01 wave.simulator_cores=0.818 wave.spared_p99=20.32 wave.outage_noticed_p99=2.28 steady.commit_to_tablet_p99=0.24 steady.failures=0 writes.written_per_s=24982.278 writes.write_delay_p99=0.08 checked.rows_against_postgres=2984097 checked.wrong_answers=0
+  lost tablets=68752 p50=14.48 p99=23.72 max=29.49 mean.noticing=1.84 mean.retry_waits=5.11 mean.failed_attempts=0.00 mean.referrals=0.00 mean.handshake=2.04 mean.queue=5.32 mean.download=0.00 slowest.noticing=2.55 slowest.retry_waits=5.14 slowest.failed_attempts=0.01 slowest.handshake=3.51 slowest.queue=12.93 slowest.download=0.00 attempts.refused_429=9 attempts.referred=43
+  caught tablets=2800 p50=19.92 p99=29.10 max=34.08 mean.retry_waits=5.10 mean.failed_attempts=2.37 mean.referrals=0.28 mean.handshake=1.65 mean.queue=10.89 mean.download=0.00 slowest.retry_waits=5.30 slowest.failed_attempts=1.66 slowest.referrals=1.78 slowest.handshake=1.07 slowest.queue=20.17 slowest.download=0.00 attempts.refused_429=4 attempts.referred=289 attempts.connect_failed=2802 attempts.cut=1
+  others tablets=80381 p50=10.88 p99=22.94 max=33.82 mean.retry_waits=0.05 mean.failed_attempts=0.01 mean.referrals=0.09 mean.handshake=0.48 mean.queue=10.18 mean.download=0.00 slowest.retry_waits=0.83 slowest.failed_attempts=0.09 slowest.referrals=0.51 slowest.handshake=1.32 slowest.queue=21.75 slowest.download=0.00 attempts.refused_429=786 attempts.referred=7487
+  lost p99 by balancer machine min 22.9 median 23.8 max 24.4; lost counts [2831, 2834, 2837, 2847, 2849, 2849, 2853, 2856, 2857, 2857, 2860, 2860, 2868, 2870, 2873, 2874, 2875, 2876, 2880, 2880, 2880, 2881, 2901, 2904]
+  survivors marked down 0 cut 0 by haproxies 0 on machines 0
+  lb mean busy 0.99 stolen 0.16; max busy 1.27 stolen 0.76
+  replicas 20-44 s catch=0.20 conn=0.26 log=0.15 ctl=0.03 send=0.44 stolen=0.14 iow=0.02 idle=0.77 reads=620 rmb=17.55 dbusy=0.12 txmb=16.48 tx=3924 busy=1.07
+  replicas 52-62 s catch=0.29 conn=0.49 log=0.19 ctl=0.03 send=0.55 stolen=0.37 iow=0.02 idle=0.05 reads=812 rmb=30 dbusy=0.18 txmb=15.44 tx=5979 busy=1.55
+  rss 589 726 streams [3429, 11318, 14275, 17233, 17451, 18495, 18811, 18814, 18819, 18823, 18834, 18844, 18877, 18886, 18894, 18912, 18939, 18983]
+```
