@@ -40,3 +40,19 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.29 conn=0.49 log=0.19 ctl=0.03 send=0.55 stolen=0.37 iow=0.02 idle=0.05 reads=812 rmb=30 dbusy=0.18 txmb=15.44 tx=5979 busy=1.55
   rss 589 726 streams [3429, 11318, 14275, 17233, 17451, 18495, 18811, 18814, 18819, 18823, 18834, 18844, 18877, 18886, 18894, 18912, 18939, 18983]
 ```
+
+```text
+===== z1o old 2c2c0f79 27 zone 60 1799618673.3 0 shards 24 error: the run did not finish: 75 of 12500 tablets verified no checkpoint within 120s; the last failure was: https://node63:7001: tls handshake eof
+
+  wave.p50=2.95 wave.p99=76.02 wave.max=156.24 wave.unfinished=75 wave.finished_per_s=2709.765 wave.finished_p50=34.08 wave.finished_p90=96.47 wave.finished_max=180.36 wave.servers_finished_p50=101.19 wave.servers_finished_p90=157.29 wave.servers_finished_max=180.36
+  wave.commit_to_tablet_p50=1.56 wave.commit_to_tablet_p99=9.37 wave.refusals=558 wave.renewals=62507 wave.failures=1158125 wave.resets=103335 wave.wire_mb=22623.886 wave.simulator_delay_p99=0.05 wave.simulator_cores=1.354 wave.spared_p99=33.82 wave.outage_noticed_p99=43.52 steady.failures=34412 writes.written_per_s=24984.556 writes.write_delay_p99=0.03 checked.rows_against_postgres=2858597 checked.wrong_answers=0
+  lost tablets=58954 p50=39.32 p99=72.88 max=116.92 mean.noticing=6.73 mean.retry_waits=9.99 mean.failed_attempts=5.77 mean.referrals=0.31 mean.handshake=3.69 mean.queue=13.90 mean.download=0.00 slowest.noticing=17.01 slowest.retry_waits=27.73 slowest.failed_attempts=28.21 slowest.referrals=3.47 slowest.handshake=3.25 slowest.queue=0.50 slowest.download=0.00 attempts.refused_429=106 attempts.referred=3301 attempts.connect_failed=38908 attempts.cut=18278 attempts.timed_out=566
+  caught tablets=65070 p50=45.88 p99=94.37 max=156.24 mean.retry_waits=16.36 mean.failed_attempts=18.17 mean.referrals=0.51 mean.handshake=3.67 mean.queue=7.51 mean.download=0.00 slowest.retry_waits=36.17 slowest.failed_attempts=56.93 slowest.referrals=5.57 slowest.handshake=7.99 slowest.queue=0.68 slowest.download=0.02 attempts.refused_429=216 attempts.referred=7230 attempts.connect_failed=169670 attempts.cut=41526 attempts.timed_out=314
+  others tablets=48412 p50=18.74 p99=37.75 max=51.90 mean.referrals=0.16 mean.handshake=2.74 mean.queue=16.91 mean.download=0.00 slowest.referrals=3.72 slowest.handshake=8.27 slowest.queue=28.93 slowest.download=0.00 attempts.referred=1011
+  lost p99 by balancer machine min 45.6 median 55.2 max 113.8; lost counts [41, 341, 470, 698, 698, 1138, 1595, 1962, 2115, 2135, 2403, 2681, 2694, 2717, 2717, 2729, 2732, 2737, 2749, 2787, 2871, 3487, 5690, 8767]
+  survivors marked down 6246 cut 6246 by haproxies 34 on machines 17
+  lb mean busy 1.41 stolen 0.26; max busy 1.57 stolen 0.57
+  replicas 20-44 s catch=0.26 conn=0.35 log=0.13 ctl=0.11 send=0.53 stolen=0.21 iow=0.02 idle=0.39 reads=738 rmb=23 dbusy=0.12 txmb=15.02 tx=3838 busy=1.38
+  replicas 52-62 s catch=0.17 conn=0.54 log=0.16 ctl=0.10 send=0.61 stolen=0.36 iow=0.00 idle=0.06 reads=456 rmb=11.43 dbusy=0.11 txmb=13.51 tx=5100 busy=1.58
+  rss 487 792 streams [1759, 6516, 9448, 9971, 11482, 11782, 12631, 13135, 13178, 14552, 14782, 14842, 15013, 15296, 15465, 15871, 16637, 18746]
+```
