@@ -56,3 +56,18 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.17 conn=0.54 log=0.16 ctl=0.10 send=0.61 stolen=0.36 iow=0.00 idle=0.06 reads=456 rmb=11.43 dbusy=0.11 txmb=13.51 tx=5100 busy=1.58
   rss 487 792 streams [1759, 6516, 9448, 9971, 11482, 11782, 12631, 13135, 13178, 14552, 14782, 14842, 15013, 15296, 15465, 15871, 16637, 18746]
 ```
+
+```text
+===== z2n new fd008bd3 27 zone 60 1799618918.4 1 shards 24 
+  wave.p50=0.17 wave.p99=16.19 wave.max=48.50 wave.unfinished=0 wave.finished_per_s=4239.643 wave.finished_p50=30.28 wave.finished_p90=63.18 wave.finished_max=84.41 wave.servers_finished_p50=82.84 wave.servers_finished_p90=82.84 wave.servers_finished_max=84.41
+  wave.commit_to_tablet_p50=0.11 wave.commit_to_tablet_p99=3.23 wave.refusals=1178 wave.renewals=19171 wave.failures=70301 wave.resets=103199 wave.wire_mb=24208.631 wave.simulator_delay_p99=0.00 wave.simulator_cores=0.841 wave.spared_p99=15.53 wave.outage_noticed_p99=7.90 steady.commit_to_tablet_p99=0.54 steady.failures=0 writes.written_per_s=24992.055 writes.write_delay_p99=0.03 checked.rows_against_postgres=2984800 checked.wrong_answers=0
+  lost tablets=69733 p50=13.17 p99=30.93 max=40.63 mean.noticing=2.22 mean.retry_waits=5.11 mean.failed_attempts=0.04 mean.referrals=0.13 mean.handshake=2.75 mean.queue=3.69 mean.download=0.00 slowest.noticing=3.56 slowest.retry_waits=5.71 slowest.failed_attempts=0.94 slowest.referrals=1.18 slowest.handshake=9.93 slowest.queue=11.05 slowest.download=0.00 attempts.refused_429=382 attempts.referred=1295 attempts.connect_failed=41
+  caught tablets=524 p50=17.17 p99=46.40 max=48.50 mean.retry_waits=5.13 mean.failed_attempts=4.23 mean.referrals=0.39 mean.handshake=2.01 mean.queue=7.61 mean.download=0.02 slowest.retry_waits=5.00 slowest.failed_attempts=40.00 slowest.handshake=0.66 slowest.queue=0.79 slowest.download=0.00 attempts.refused_429=5 attempts.referred=55 attempts.connect_failed=509 attempts.cut=1 attempts.timed_out=17
+  others tablets=76218 p50=6.78 p99=24.77 max=45.35 mean.retry_waits=0.05 mean.failed_attempts=0.03 mean.referrals=0.13 mean.handshake=0.74 mean.queue=5.57 mean.download=0.01 slowest.retry_waits=0.65 slowest.failed_attempts=0.68 slowest.referrals=0.67 slowest.handshake=5.46 slowest.queue=17.99 slowest.download=0.05 attempts.refused_429=791 attempts.referred=7100
+  lost p99 by balancer machine min 29.2 median 30.5 max 37.0; lost counts [2682, 2879, 2893, 2901, 2901, 2905, 2906, 2906, 2906, 2909, 2909, 2910, 2913, 2914, 2916, 2917, 2918, 2923, 2923, 2933, 2935, 2935, 2944, 2955]
+  survivors marked down 88 cut 0 by haproxies 0 on machines 0
+  lb mean busy 1.09 stolen 0.14; max busy 1.24 stolen 0.71
+  replicas 20-44 s catch=0.23 conn=0.30 log=0.16 ctl=0.03 send=0.50 stolen=0.16 iow=0.02 idle=0.60 reads=751 rmb=20 dbusy=0.13 txmb=17.81 tx=4439 busy=1.22
+  replicas 52-62 s catch=0.30 conn=0.49 log=0.16 ctl=0.03 send=0.59 stolen=0.38 iow=0.01 idle=0.04 reads=877 rmb=31 dbusy=0.17 txmb=14.93 tx=5992 busy=1.57
+  rss 563 787 streams [8140, 12638, 12833, 14352, 17171, 17444, 18653, 18691, 18767, 18790, 18826, 18848, 18862, 18900, 18906, 18932, 18974, 18984]
+```
