@@ -71,3 +71,19 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.30 conn=0.49 log=0.16 ctl=0.03 send=0.59 stolen=0.38 iow=0.01 idle=0.04 reads=877 rmb=31 dbusy=0.17 txmb=14.93 tx=5992 busy=1.57
   rss 563 787 streams [8140, 12638, 12833, 14352, 17171, 17444, 18653, 18691, 18767, 18790, 18826, 18848, 18862, 18900, 18906, 18932, 18974, 18984]
 ```
+
+```text
+===== z2o old 2c2c0f79 27 zone 60 1799619071.4 0 shards 24 error: the run did not finish: 123 of 12500 tablets verified no checkpoint within 120s; the last failure was: https://node63:7002: tls handshake eof
+
+  wave.p50=1.14 wave.p99=90.70 wave.max=166.72 wave.unfinished=121 wave.finished_per_s=2712.472 wave.finished_p50=32.77 wave.finished_p90=92.27 wave.finished_max=181.40 wave.servers_finished_p50=94.37 wave.servers_finished_p90=157.29 wave.servers_finished_max=181.40
+  wave.commit_to_tablet_p50=0.59 wave.commit_to_tablet_p99=2.44 wave.refusals=104 wave.renewals=81329 wave.failures=1184536 wave.resets=103147 wave.wire_mb=23090.608 wave.simulator_delay_p99=0.03 wave.simulator_cores=1.278 wave.spared_p99=23.72 wave.outage_noticed_p99=22.68 steady.failures=40170 writes.written_per_s=24989.254 writes.write_delay_p99=0.01 checked.rows_against_postgres=2859280 checked.wrong_answers=0
+  lost tablets=64958 p50=37.22 p99=74.45 max=128.45 mean.noticing=5.59 mean.retry_waits=11.21 mean.failed_attempts=7.29 mean.referrals=0.23 mean.handshake=4.55 mean.queue=9.76 mean.download=0.00 slowest.noticing=7.63 slowest.retry_waits=29.71 slowest.failed_attempts=37.77 slowest.referrals=3.56 slowest.handshake=6.23 slowest.queue=0.52 slowest.download=0.00 attempts.refused_429=16 attempts.referred=2234 attempts.connect_failed=60349 attempts.cut=19240 attempts.timed_out=299
+  caught tablets=59997 p50=42.21 p99=123.21 max=166.72 mean.retry_waits=15.80 mean.failed_attempts=19.08 mean.referrals=1.01 mean.handshake=4.32 mean.queue=5.79 mean.download=0.00 slowest.retry_waits=43.98 slowest.failed_attempts=68.83 slowest.referrals=9.76 slowest.handshake=9.87 slowest.queue=0.64 slowest.download=0.00 attempts.refused_429=23 attempts.referred=9401 attempts.connect_failed=147467 attempts.cut=40770 attempts.timed_out=866
+  others tablets=43916 p50=13.37 p99=28.84 max=49.02 mean.referrals=0.05 mean.handshake=3.52 mean.queue=10.33 mean.download=0.00 slowest.referrals=1.53 slowest.handshake=7.59 slowest.queue=21.58 slowest.download=0.00 attempts.referred=596
+  lost p99 by balancer machine min 31.6 median 48.6 max 125.8; lost counts [207, 243, 524, 556, 1255, 1314, 1545, 1781, 1906, 2266, 2391, 2638, 2764, 2898, 2901, 2924, 3029, 3069, 3713, 4146, 4280, 4334, 5025, 9249]
+  survivors marked down 6660 cut 6660 by haproxies 40 on machines 21
+  lb mean busy 1.46 stolen 0.28; max busy 1.59 stolen 0.63
+  replicas 20-44 s catch=0.31 conn=0.39 log=0.13 ctl=0.11 send=0.56 stolen=0.28 iow=0.01 idle=0.20 reads=872 rmb=28 dbusy=0.15 txmb=16.33 tx=4097 busy=1.51
+  replicas 52-62 s catch=0.20 conn=0.48 log=0.14 ctl=0.11 send=0.64 stolen=0.36 iow=0.01 idle=0.06 reads=520 rmb=14.33 dbusy=0.13 txmb=12.09 tx=5149 busy=1.57
+  rss 505 775 streams [1669, 7358, 7830, 8177, 9990, 10357, 10612, 12238, 13268, 15373, 15554, 16830, 17324, 17698, 17760, 17809, 18499, 18645]
+```
