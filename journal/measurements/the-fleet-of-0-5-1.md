@@ -87,3 +87,18 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.20 conn=0.48 log=0.14 ctl=0.11 send=0.64 stolen=0.36 iow=0.01 idle=0.06 reads=520 rmb=14.33 dbusy=0.13 txmb=12.09 tx=5149 busy=1.57
   rss 505 775 streams [1669, 7358, 7830, 8177, 9990, 10357, 10612, 12238, 13268, 15373, 15554, 16830, 17324, 17698, 17760, 17809, 18499, 18645]
 ```
+
+```text
+===== z3n new fd008bd3 27 zone 60 1799619313.1 0 shards 24 
+  wave.p50=0.29 wave.p99=17.17 wave.max=41.68 wave.unfinished=0 wave.finished_per_s=4370.059 wave.finished_p50=30.15 wave.finished_p90=62.13 wave.finished_max=88.08 wave.servers_finished_p50=87.56 wave.servers_finished_p90=87.56 wave.servers_finished_max=88.08
+  wave.commit_to_tablet_p50=0.36 wave.commit_to_tablet_p99=3.24 wave.refusals=1871 wave.renewals=16932 wave.failures=74837 wave.resets=103037 wave.wire_mb=24764.148 wave.simulator_delay_p99=0.00 wave.simulator_cores=0.851 wave.spared_p99=16.58 wave.outage_noticed_p99=2.54 steady.commit_to_tablet_p99=1.09 steady.failures=0 writes.written_per_s=24978.489 writes.write_delay_p99=0.01 checked.rows_against_postgres=2985168 checked.wrong_answers=0
+  lost tablets=73819 p50=13.04 p99=22.68 max=41.94 mean.noticing=1.95 mean.retry_waits=5.17 mean.failed_attempts=0.08 mean.referrals=0.05 mean.handshake=2.35 mean.queue=3.70 mean.download=0.00 slowest.noticing=2.08 slowest.retry_waits=6.10 slowest.failed_attempts=1.00 slowest.referrals=0.06 slowest.handshake=5.75 slowest.queue=7.71 slowest.download=0.00 attempts.refused_429=1189 attempts.referred=905 attempts.connect_failed=13
+  caught tablets=1017 p50=16.78 p99=32.77 max=41.68 mean.retry_waits=5.09 mean.failed_attempts=0.96 mean.referrals=0.34 mean.handshake=1.04 mean.queue=9.87 mean.download=0.01 slowest.retry_waits=6.16 slowest.failed_attempts=1.55 slowest.referrals=2.05 slowest.handshake=0.60 slowest.queue=24.09 slowest.download=0.00 attempts.refused_429=10 attempts.referred=155 attempts.connect_failed=1019
+  others tablets=75577 p50=3.90 p99=23.33 max=35.39 mean.retry_waits=0.04 mean.failed_attempts=0.01 mean.referrals=0.09 mean.handshake=0.42 mean.queue=4.91 mean.download=0.01 slowest.retry_waits=0.80 slowest.failed_attempts=0.27 slowest.referrals=0.21 slowest.handshake=0.35 slowest.queue=23.98 slowest.download=0.00 attempts.refused_429=658 attempts.referred=7788
+  lost p99 by balancer machine min 22.0 median 22.7 max 23.1; lost counts [3037, 3044, 3053, 3057, 3059, 3061, 3063, 3063, 3066, 3070, 3071, 3072, 3074, 3079, 3081, 3084, 3084, 3084, 3087, 3095, 3095, 3104, 3114, 3122]
+  survivors marked down 16 cut 0 by haproxies 0 on machines 0
+  lb mean busy 1.08 stolen 0.11; max busy 1.29 stolen 0.61
+  replicas 20-44 s catch=0.23 conn=0.29 log=0.14 ctl=0.03 send=0.49 stolen=0.15 iow=0.02 idle=0.64 reads=786 rmb=18.52 dbusy=0.12 txmb=18.63 tx=4218 busy=1.18
+  replicas 52-62 s catch=0.32 conn=0.49 log=0.13 ctl=0.03 send=0.57 stolen=0.36 iow=0.01 idle=0.09 reads=1092 rmb=39 dbusy=0.17 txmb=17.14 tx=6599 busy=1.53
+  rss 585 771 streams [2071, 12895, 16421, 16524, 17808, 17925, 18218, 18439, 18566, 18795, 18816, 18819, 18822, 18851, 18866, 18875, 18971, 18979]
+```
