@@ -102,3 +102,19 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.32 conn=0.49 log=0.13 ctl=0.03 send=0.57 stolen=0.36 iow=0.01 idle=0.09 reads=1092 rmb=39 dbusy=0.17 txmb=17.14 tx=6599 busy=1.53
   rss 585 771 streams [2071, 12895, 16421, 16524, 17808, 17925, 18218, 18439, 18566, 18795, 18816, 18819, 18822, 18851, 18866, 18875, 18971, 18979]
 ```
+
+```text
+===== z3o old 2c2c0f79 27 zone 60 1799619467.6 0 shards 24 error: the run did not finish: 864 of 12500 tablets verified no checkpoint within 120s; the last failure was: https://node63:7002: tls handshake eof
+
+  wave.p50=0.80 wave.p99=79.69 wave.max=160.43 wave.unfinished=843 wave.finished_per_s=2782.927 wave.finished_p50=31.72 wave.finished_p90=88.08 wave.finished_max=181.40 wave.servers_finished_p50=92.80 wave.servers_finished_p90=159.38 wave.servers_finished_max=181.40
+  wave.commit_to_tablet_p50=0.81 wave.commit_to_tablet_p99=2.62 wave.refusals=340 wave.renewals=86720 wave.failures=1316081 wave.resets=102745 wave.wire_mb=23380.265 wave.simulator_delay_p99=0.05 wave.simulator_cores=1.424 wave.spared_p99=25.30 wave.outage_noticed_p99=17.17 steady.commit_to_tablet_p99=3.05 steady.failures=46976 writes.written_per_s=24990.136 writes.write_delay_p99=0.02 checked.rows_against_postgres=2859540 checked.wrong_answers=0
+  lost tablets=64797 p50=31.33 p99=72.88 max=158.33 mean.noticing=4.62 mean.retry_waits=10.41 mean.failed_attempts=6.03 mean.referrals=0.23 mean.handshake=4.29 mean.queue=9.08 mean.download=0.00 slowest.noticing=5.69 slowest.retry_waits=32.66 slowest.failed_attempts=34.07 slowest.referrals=2.33 slowest.handshake=5.32 slowest.queue=0.52 slowest.download=0.00 attempts.refused_429=45 attempts.referred=2268 attempts.connect_failed=48794 attempts.cut=20137 attempts.timed_out=86
+  caught tablets=52913 p50=40.63 p99=119.01 max=160.43 mean.retry_waits=17.42 mean.failed_attempts=16.99 mean.referrals=0.51 mean.handshake=4.06 mean.queue=5.38 mean.download=0.00 slowest.retry_waits=60.60 slowest.failed_attempts=50.03 slowest.referrals=7.48 slowest.handshake=11.49 slowest.queue=1.05 slowest.download=0.01 attempts.refused_429=85 attempts.referred=5656 attempts.connect_failed=144593 attempts.cut=38793 attempts.timed_out=105
+  others tablets=45237 p50=11.93 p99=31.33 max=43.25 mean.retry_waits=0.00 mean.failed_attempts=0.00 mean.referrals=0.13 mean.handshake=3.08 mean.queue=9.59 mean.download=0.00 slowest.retry_waits=0.06 slowest.failed_attempts=0.00 slowest.referrals=2.87 slowest.handshake=10.66 slowest.queue=19.36 slowest.download=0.00 attempts.refused_429=7 attempts.referred=820
+  lost p99 by balancer machine min 40.1 median 45.2 max 131.6; lost counts [222, 571, 825, 860, 1249, 1486, 1672, 1980, 2269, 2445, 2553, 2623, 3058, 3071, 3076, 3085, 3125, 3138, 3149, 3491, 3530, 3765, 3917, 9637]
+  survivors marked down 6184 cut 6184 by haproxies 36 on machines 19
+  lb mean busy 1.44 stolen 0.28; max busy 1.56 stolen 0.85
+  replicas 20-44 s catch=0.31 conn=0.38 log=0.13 ctl=0.11 send=0.55 stolen=0.26 iow=0.02 idle=0.24 reads=922 rmb=29 dbusy=0.15 txmb=17.12 tx=4157 busy=1.48
+  replicas 52-62 s catch=0.19 conn=0.50 log=0.14 ctl=0.10 send=0.64 stolen=0.38 iow=0.00 idle=0.04 reads=548 rmb=14.58 dbusy=0.12 txmb=13.59 tx=5582 busy=1.58
+  rss 505 819 streams [912, 5481, 8994, 9138, 10017, 11291, 12025, 12104, 12602, 13354, 14121, 14162, 14251, 14305, 14844, 15509, 16034, 16886]
+```
