@@ -118,3 +118,23 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   replicas 52-62 s catch=0.19 conn=0.50 log=0.14 ctl=0.10 send=0.64 stolen=0.38 iow=0.00 idle=0.04 reads=548 rmb=14.58 dbusy=0.12 txmb=13.59 tx=5582 busy=1.58
   rss 505 819 streams [912, 5481, 8994, 9138, 10017, 11291, 12025, 12104, 12602, 13354, 14121, 14162, 14251, 14305, 14844, 15509, 16034, 16886]
 ```
+
+```text
+===== p1n new fd008bd3 20 probe 1 1799619729 2 shards 24 
+  wave.p50=4.23 wave.p99=9.50 wave.max=18.48 wave.unfinished=0 wave.finished_per_s=8869.479 wave.finished_p50=19.92 wave.finished_p90=31.98 wave.finished_max=36.44 wave.servers_finished_p50=34.08 wave.servers_finished_p90=35.65 wave.servers_finished_max=36.44
+  wave.commit_to_tablet_p50=1.35 wave.commit_to_tablet_p99=2.21 wave.refusals=242 wave.renewals=15160 wave.failures=0 wave.resets=102864 wave.wire_mb=18869.447 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.233 steady.failures=0 writes.written_per_s=24948.092 writes.write_delay_p99=0.01 checked.rows_against_postgres=2985099 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.02 wave.typical.opening=2.35 wave.typical.first_line=1.84 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.49 wave.slowest.opening=3.55 wave.slowest.first_line=5.32 wave.slowest.download=0.00
+  replicas 0-32 s catch=0.48 conn=0.44 log=0.12 ctl=0.01 send=0.52 stolen=0.31 iow=0.02 idle=0.09 reads=1861 rmb=46 dbusy=0.21 txmb=34 tx=4100 busy=1.57
+  leader catch=0.00 conn=0.02 log=0.93 ctl=0.16 send=0.40 stolen=0.09 iow=0.11 idle=0.29 reads=574 rmb=93 dbusy=0.17 txmb=8.76 tx=1107 busy=1.51
+  rss 498 691 streams [393, 10598, 10893, 11731, 13385, 14570, 15399, 15583, 16278, 16713, 17037, 17135, 17642, 17957, 18290, 18592, 18663, 18674, 18711, 18769]
+```
+
+```text
+===== p1o old 2c2c0f79 20 probe 91 1799619812 0 shards 24 
+  wave.p50=10.16 wave.p99=21.76 wave.max=39.58 wave.unfinished=0 wave.finished_per_s=6753.89 wave.finished_p50=27.39 wave.finished_p90=39.58 wave.finished_max=54.26 wave.servers_finished_p50=44.04 wave.servers_finished_p90=51.38 wave.servers_finished_max=54.26
+  wave.commit_to_tablet_p50=0.16 wave.commit_to_tablet_p99=1.57 wave.refusals=5410 wave.renewals=23057 wave.failures=1121 wave.resets=102845 wave.wire_mb=21655.214 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.096 wave.spared_p99=21.36 steady.commit_to_tablet_p99=0.16 steady.failures=0 writes.written_per_s=24986.49 writes.write_delay_p99=0.01 checked.rows_against_postgres=2985812 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.26 wave.typical.opening=2.49 wave.typical.first_line=7.37 wave.typical.download=0.00 wave.slowest.earlier_attempts=4.69 wave.slowest.opening=6.66 wave.slowest.first_line=14.14 wave.slowest.download=0.08
+  replicas 0-40 s catch=0.42 conn=0.43 log=0.15 ctl=0.00 send=0.54 stolen=0.29 iow=0.02 idle=0.14 reads=1610 rmb=38 dbusy=0.19 txmb=33 tx=4783 busy=1.55
+  leader catch=0.00 conn=0.01 log=0.51 ctl=0.03 send=0.52 stolen=0.04 iow=0.02 idle=0.86 reads=60 rmb=9.25 dbusy=0.04 txmb=11.09 tx=1198 busy=1.07
+  rss 538 742 streams [359, 7021, 11311, 11755, 13350, 14373, 14706, 15708, 15872, 17184, 17199, 17983, 18638, 18642, 18672, 18685, 18689, 18783, 18822, 18823]
+```
