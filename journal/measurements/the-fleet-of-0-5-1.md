@@ -138,3 +138,23 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.00 conn=0.01 log=0.51 ctl=0.03 send=0.52 stolen=0.04 iow=0.02 idle=0.86 reads=60 rmb=9.25 dbusy=0.04 txmb=11.09 tx=1198 busy=1.07
   rss 538 742 streams [359, 7021, 11311, 11755, 13350, 14373, 14706, 15708, 15872, 17184, 17199, 17983, 18638, 18642, 18672, 18685, 18689, 18783, 18822, 18823]
 ```
+
+```text
+===== p2n new fd008bd3 20 probe 30 1799620014 0 shards 24 
+  wave.p50=5.44 wave.p99=20.32 wave.max=33.16 wave.unfinished=0 wave.finished_per_s=7376.675 wave.finished_p50=20.97 wave.finished_p90=35.39 wave.finished_max=53.74 wave.servers_finished_p50=41.68 wave.servers_finished_p90=47.71 wave.servers_finished_max=53.74
+  wave.commit_to_tablet_p50=0.16 wave.commit_to_tablet_p99=2.23 wave.refusals=1168 wave.renewals=24223 wave.failures=538 wave.resets=102805 wave.wire_mb=21797.633 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.113 wave.spared_p99=20.19 steady.commit_to_tablet_p99=0.41 steady.failures=0 writes.written_per_s=24978.347 writes.write_delay_p99=0.01 checked.rows_against_postgres=2983660 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.07 wave.typical.opening=2.46 wave.typical.first_line=2.91 wave.typical.download=0.00 wave.slowest.earlier_attempts=5.09 wave.slowest.opening=11.23 wave.slowest.first_line=6.54 wave.slowest.download=0.01
+  replicas 0-35 s catch=0.45 conn=0.43 log=0.13 ctl=0.00 send=0.54 stolen=0.31 iow=0.05 idle=0.07 reads=1820 rmb=42 dbusy=0.23 txmb=33 tx=4672 busy=1.56
+  leader catch=0.00 conn=0.01 log=0.53 ctl=0.05 send=0.54 stolen=0.02 iow=0.03 idle=0.82 reads=94 rmb=8.80 dbusy=0.05 txmb=11.81 tx=1166 busy=1.14
+  rss 593 726 streams [359, 4465, 11474, 12453, 12479, 14827, 15344, 15623, 16992, 17515, 17528, 17970, 18643, 18656, 18657, 18667, 18682, 18703, 18716, 18822]
+```
+
+```text
+===== p2o old 2c2c0f79 20 probe 30 1799620104 0 shards 24 
+  wave.p50=7.50 wave.p99=15.60 wave.max=30.02 wave.unfinished=0 wave.finished_per_s=7439.951 wave.finished_p50=23.07 wave.finished_p90=36.44 wave.finished_max=46.40 wave.servers_finished_p50=38.01 wave.servers_finished_p90=45.61 wave.servers_finished_max=46.40
+  wave.commit_to_tablet_p50=0.31 wave.commit_to_tablet_p99=1.65 wave.refusals=137 wave.renewals=23091 wave.failures=797 wave.resets=102582 wave.wire_mb=21144.42 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.113 wave.spared_p99=15.60 steady.commit_to_tablet_p99=0.19 steady.failures=0 writes.written_per_s=24967.861 writes.write_delay_p99=0.01 checked.rows_against_postgres=2983803 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.07 wave.typical.opening=2.45 wave.typical.first_line=4.90 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.19 wave.slowest.opening=4.08 wave.slowest.first_line=12.52 wave.slowest.download=0.00
+  replicas 0-36 s catch=0.44 conn=0.44 log=0.14 ctl=0.00 send=0.54 stolen=0.28 iow=0.03 idle=0.12 reads=1774 rmb=41 dbusy=0.20 txmb=32 tx=4712 busy=1.56
+  leader catch=0.00 conn=0.01 log=0.59 ctl=0.11 send=0.53 stolen=0.03 iow=0.14 idle=0.57 reads=508 rmb=57 dbusy=0.07 txmb=51 tx=2102 busy=1.25
+  rss 531 714 streams [359, 6213, 11312, 12038, 12258, 14177, 14744, 16386, 16653, 17073, 17311, 18639, 18644, 18663, 18670, 18676, 18679, 18687, 18687, 18703]
+```
