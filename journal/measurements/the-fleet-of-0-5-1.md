@@ -158,3 +158,23 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.00 conn=0.01 log=0.59 ctl=0.11 send=0.53 stolen=0.03 iow=0.14 idle=0.57 reads=508 rmb=57 dbusy=0.07 txmb=51 tx=2102 busy=1.25
   rss 531 714 streams [359, 6213, 11312, 12038, 12258, 14177, 14744, 16386, 16653, 17073, 17311, 18639, 18644, 18663, 18670, 18676, 18679, 18687, 18687, 18703]
 ```
+
+```text
+===== p3n new fd008bd3 20 probe 30 1799620207 0 shards 24 
+  wave.p50=6.52 wave.p99=20.58 wave.max=34.60 wave.unfinished=0 wave.finished_per_s=7212.032 wave.finished_p50=22.41 wave.finished_p90=37.22 wave.finished_max=51.12 wave.servers_finished_p50=37.75 wave.servers_finished_p90=44.83 wave.servers_finished_max=51.12
+  wave.commit_to_tablet_p50=0.13 wave.commit_to_tablet_p99=2.42 wave.refusals=4781 wave.renewals=22297 wave.failures=1106 wave.resets=102685 wave.wire_mb=21552.215 wave.simulator_delay_p99=0.00 wave.simulator_cores=0.976 wave.spared_p99=20.32 steady.commit_to_tablet_p99=0.18 steady.failures=0 writes.written_per_s=24959.703 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982992 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.07 wave.typical.opening=2.49 wave.typical.first_line=3.95 wave.typical.download=0.00 wave.slowest.earlier_attempts=3.93 wave.slowest.opening=9.57 wave.slowest.first_line=9.20 wave.slowest.download=0.00
+  replicas 0-37 s catch=0.42 conn=0.42 log=0.14 ctl=0.00 send=0.54 stolen=0.29 iow=0.02 idle=0.15 reads=1662 rmb=39 dbusy=0.19 txmb=32 tx=4762 busy=1.53
+  leader catch=0.01 conn=0.02 log=0.53 ctl=0.04 send=0.54 stolen=0.00 iow=0.03 idle=0.84 reads=115 rmb=14.18 dbusy=0.05 txmb=11.48 tx=1205 busy=1.13
+  rss 610 745 streams [550, 5368, 7999, 12475, 13017, 14308, 15107, 16068, 17001, 17368, 18649, 18655, 18691, 18697, 18726, 18729, 18741, 18789, 18816, 18823]
+```
+
+```text
+===== p3o old 2c2c0f79 20 probe 30 1799620295 0 shards 24 
+  wave.p50=4.88 wave.p99=11.86 wave.max=25.43 wave.unfinished=0 wave.finished_per_s=7991.994 wave.finished_p50=19.79 wave.finished_p90=34.60 wave.finished_max=44.04 wave.servers_finished_p50=36.96 wave.servers_finished_p90=43.52 wave.servers_finished_max=44.04
+  wave.commit_to_tablet_p50=0.25 wave.commit_to_tablet_p99=1.89 wave.refusals=963 wave.renewals=16840 wave.failures=0 wave.resets=102481 wave.wire_mb=21055.43 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.123 steady.commit_to_tablet_p99=0.14 steady.failures=0 writes.written_per_s=24973.523 writes.write_delay_p99=0.01 checked.rows_against_postgres=2983037 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.03 wave.typical.opening=2.23 wave.typical.first_line=2.56 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.51 wave.slowest.opening=3.22 wave.slowest.first_line=8.60 wave.slowest.download=0.00
+  replicas 0-35 s catch=0.46 conn=0.44 log=0.12 ctl=0.00 send=0.55 stolen=0.26 iow=0.03 idle=0.11 reads=1803 rmb=44 dbusy=0.20 txmb=34 tx=4891 busy=1.59
+  leader catch=0.00 conn=0.01 log=0.55 ctl=0.05 send=0.56 stolen=0.02 iow=0.02 idle=0.79 reads=79 rmb=13.56 dbusy=0.05 txmb=10.80 tx=1230 busy=1.16
+  rss 520 699 streams [359, 8916, 10458, 10824, 14218, 14283, 14940, 15786, 15842, 17018, 17083, 17317, 18640, 18649, 18663, 18667, 18674, 18719, 18722, 18796]
+```
