@@ -178,3 +178,33 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.00 conn=0.01 log=0.55 ctl=0.05 send=0.56 stolen=0.02 iow=0.02 idle=0.79 reads=79 rmb=13.56 dbusy=0.05 txmb=10.80 tx=1230 busy=1.16
   rss 520 699 streams [359, 8916, 10458, 10824, 14218, 14283, 14940, 15786, 15842, 17018, 17083, 17317, 18640, 18649, 18663, 18667, 18674, 18719, 18722, 18796]
 ```
+
+```text
+===== p4n new fd008bd3 20 probe 30 1799620387 0 shards 24 
+  wave.p50=3.57 wave.p99=11.53 wave.max=21.36 wave.unfinished=0 wave.finished_per_s=8252.124 wave.finished_p50=18.87 wave.finished_p90=33.42 wave.finished_max=39.85 wave.servers_finished_p50=36.70 wave.servers_finished_p90=38.80 wave.servers_finished_max=39.85
+  wave.commit_to_tablet_p50=0.67 wave.commit_to_tablet_p99=2.64 wave.refusals=1341 wave.renewals=24989 wave.failures=112 wave.resets=102557 wave.wire_mb=20570.644 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.166 wave.spared_p99=11.40 steady.commit_to_tablet_p99=0.14 steady.failures=0 writes.written_per_s=24962.838 writes.write_delay_p99=0.01 checked.rows_against_postgres=2983029 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.03 wave.typical.opening=2.29 wave.typical.first_line=1.26 wave.typical.download=0.00 wave.slowest.earlier_attempts=4.99 wave.slowest.opening=3.24 wave.slowest.first_line=5.94 wave.slowest.download=0.00
+  replicas 0-33 s catch=0.46 conn=0.44 log=0.14 ctl=0.00 send=0.57 stolen=0.27 iow=0.02 idle=0.08 reads=1823 rmb=45 dbusy=0.19 txmb=35 tx=4891 busy=1.61
+  leader catch=0.00 conn=0.01 log=0.52 ctl=0.05 send=0.54 stolen=0.01 iow=0.03 idle=0.85 reads=54 rmb=8.84 dbusy=0.04 txmb=11.79 tx=1227 busy=1.12
+  rss 461 728 streams [359, 6721, 7286, 10258, 14732, 14996, 16091, 16478, 16749, 17371, 17640, 18281, 18649, 18650, 18678, 18694, 18695, 18728, 18744, 18762]
+```
+
+```text
+===== p4o old 2c2c0f79 20 probe 30 1799620476 0 shards 24 
+  wave.p50=9.31 wave.p99=15.86 wave.max=26.74 wave.unfinished=0 wave.finished_per_s=7246.918 wave.finished_p50=24.77 wave.finished_p90=38.01 wave.finished_max=46.92 wave.servers_finished_p50=40.11 wave.servers_finished_p90=45.61 wave.servers_finished_max=46.92
+  wave.commit_to_tablet_p50=0.28 wave.commit_to_tablet_p99=1.47 wave.refusals=3283 wave.renewals=30347 wave.failures=471 wave.resets=102346 wave.wire_mb=21068.298 wave.simulator_delay_p99=0.01 wave.simulator_cores=1.106 wave.spared_p99=15.79 steady.commit_to_tablet_p99=0.15 steady.failures=0 writes.written_per_s=24979.378 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982711 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.15 wave.typical.opening=2.39 wave.typical.first_line=6.78 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.40 wave.slowest.opening=3.22 wave.slowest.first_line=12.22 wave.slowest.download=0.00
+  replicas 0-38 s catch=0.41 conn=0.42 log=0.16 ctl=0.00 send=0.59 stolen=0.24 iow=0.02 idle=0.15 reads=1548 rmb=40 dbusy=0.18 txmb=35 tx=5003 busy=1.58
+  leader catch=0.00 conn=0.01 log=0.52 ctl=0.04 send=0.54 stolen=0.01 iow=0.03 idle=0.85 reads=43 rmb=8.73 dbusy=0.05 txmb=10.95 tx=1209 busy=1.11
+  rss 520 718 streams [359, 8892, 9425, 10525, 12500, 13642, 14428, 15939, 16159, 18003, 18480, 18643, 18648, 18651, 18651, 18669, 18703, 18707, 18724, 18824]
+```
+
+```text
+===== r1n new fd008bd3 20 random 30 1799620597 0 shards 24 
+  wave.p50=1.99 wave.p99=15.53 wave.max=24.77 wave.unfinished=0 wave.finished_per_s=8054.493 wave.finished_p50=18.74 wave.finished_p90=33.42 wave.finished_max=45.61 wave.servers_finished_p50=35.91 wave.servers_finished_p90=41.94 wave.servers_finished_max=45.61
+  wave.commit_to_tablet_p50=0.17 wave.commit_to_tablet_p99=1.76 wave.refusals=0 wave.renewals=32160 wave.failures=0 wave.resets=102455 wave.wire_mb=21371.616 wave.simulator_delay_p99=0.02 wave.simulator_cores=1.137 steady.commit_to_tablet_p99=0.14 steady.failures=0 writes.written_per_s=24984.959 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982320 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.05 wave.typical.opening=1.92 wave.typical.first_line=0.05 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.36 wave.slowest.opening=7.09 wave.slowest.first_line=7.74 wave.slowest.download=0.00
+  replicas 0-33 s catch=0.46 conn=0.43 log=0.13 ctl=0.00 send=0.58 stolen=0.28 iow=0.02 idle=0.10 reads=1774 rmb=44 dbusy=0.19 txmb=33 tx=4680 busy=1.61
+  leader catch=0.01 conn=0.31 log=0.49 ctl=0.03 send=0.62 stolen=0.07 iow=0.01 idle=0.48 reads=43 rmb=4.10 dbusy=0.04 txmb=13.18 tx=3141 busy=1.45
+  rss 509 671 streams [495, 9299, 14865, 14968, 15218, 15684, 16008, 16403, 16755, 16785, 16869, 16888, 16899, 16924, 16994, 17016, 17044, 17080, 17112, 17130]
+```
