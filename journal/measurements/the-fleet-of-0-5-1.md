@@ -208,3 +208,33 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.01 conn=0.31 log=0.49 ctl=0.03 send=0.62 stolen=0.07 iow=0.01 idle=0.48 reads=43 rmb=4.10 dbusy=0.04 txmb=13.18 tx=3141 busy=1.45
   rss 509 671 streams [495, 9299, 14865, 14968, 15218, 15684, 16008, 16403, 16755, 16785, 16869, 16888, 16899, 16924, 16994, 17016, 17044, 17080, 17112, 17130]
 ```
+
+```text
+===== r1o old 2c2c0f79 20 random 30 1799620707 0 shards 24 
+  wave.p50=4.52 wave.p99=17.17 wave.max=29.88 wave.unfinished=0 wave.finished_per_s=7590.738 wave.finished_p50=20.97 wave.finished_p90=35.65 wave.finished_max=45.88 wave.servers_finished_p50=38.01 wave.servers_finished_p90=45.88 wave.servers_finished_max=45.88
+  wave.commit_to_tablet_p50=0.20 wave.commit_to_tablet_p99=1.42 wave.refusals=0 wave.renewals=26360 wave.failures=0 wave.resets=102270 wave.wire_mb=21330.64 wave.simulator_delay_p99=0.01 wave.simulator_cores=1.158 steady.commit_to_tablet_p99=0.12 steady.failures=0 writes.written_per_s=24985.889 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982212 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.03 wave.typical.opening=2.16 wave.typical.first_line=2.32 wave.typical.download=0.00 wave.slowest.earlier_attempts=0.48 wave.slowest.opening=2.44 wave.slowest.first_line=14.64 wave.slowest.download=0.00
+  replicas 0-36 s catch=0.45 conn=0.43 log=0.13 ctl=0.00 send=0.56 stolen=0.23 iow=0.03 idle=0.16 reads=1663 rmb=43 dbusy=0.19 txmb=32 tx=4672 busy=1.58
+  leader catch=0.00 conn=0.27 log=0.55 ctl=0.03 send=0.57 stolen=0.09 iow=0.01 idle=0.45 reads=60 rmb=8.03 dbusy=0.06 txmb=12.60 tx=2906 busy=1.42
+  rss 544 669 streams [359, 11735, 12276, 16141, 16382, 16499, 16527, 16556, 16581, 16584, 16605, 16611, 16613, 16633, 16645, 16669, 16690, 16703, 16739, 16826]
+```
+
+```text
+===== t1n new fd008bd3 20 probe 20 1799620831 0 shards 24 
+  wave.p50=12.52 wave.p99=18.87 wave.max=29.62 wave.unfinished=0 wave.finished_per_s=9015.039 wave.finished_p50=23.59 wave.finished_p90=31.33 wave.finished_max=40.89 wave.servers_finished_p50=35.91 wave.servers_finished_p90=37.49 wave.servers_finished_max=40.89
+  wave.commit_to_tablet_p50=0.23 wave.commit_to_tablet_p99=1.71 wave.refusals=1523 wave.renewals=8620 wave.failures=2282 wave.resets=102352 wave.wire_mb=20495.092 wave.simulator_delay_p99=0.01 wave.simulator_cores=1.172 wave.spared_p99=18.87 steady.commit_to_tablet_p99=0.19 steady.failures=0 writes.written_per_s=24962.905 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982063 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.07 wave.typical.opening=3.11 wave.typical.first_line=9.46 wave.typical.download=0.00 wave.slowest.earlier_attempts=4.07 wave.slowest.opening=3.72 wave.slowest.first_line=11.79 wave.slowest.download=0.00
+  replicas 0-31 s catch=0.48 conn=0.44 log=0.14 ctl=0.00 send=0.53 stolen=0.30 iow=0.02 idle=0.07 reads=1938 rmb=49 dbusy=0.20 txmb=34 tx=4549 busy=1.60
+  leader catch=0.00 conn=0.05 log=0.56 ctl=0.03 send=0.58 stolen=0.05 iow=0.02 idle=0.69 reads=60 rmb=11.71 dbusy=0.05 txmb=11.22 tx=1405 busy=1.23
+  rss 535 816 streams [448, 10211, 11042, 12194, 13785, 14583, 15189, 15377, 15544, 16927, 17007, 17139, 17305, 17792, 18140, 18636, 18762, 18772, 18777, 18799]
+```
+
+```text
+===== t1o old 2c2c0f79 20 probe 20 1799620950 0 shards 24 
+  wave.p50=12.58 wave.p99=25.17 wave.max=43.52 wave.unfinished=0 wave.finished_per_s=8377.983 wave.finished_p50=23.59 wave.finished_p90=32.24 wave.finished_max=46.66 wave.servers_finished_p50=38.01 wave.servers_finished_p90=39.85 wave.servers_finished_max=46.66
+  wave.commit_to_tablet_p50=0.10 wave.commit_to_tablet_p99=1.35 wave.refusals=2236 wave.renewals=13955 wave.failures=478 wave.resets=102157 wave.wire_mb=21475.272 wave.simulator_delay_p99=0.01 wave.simulator_cores=1.041 wave.spared_p99=25.17 steady.commit_to_tablet_p99=0.17 steady.failures=0 writes.written_per_s=24975.012 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982011 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.11 wave.typical.opening=2.64 wave.typical.first_line=9.80 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.84 wave.slowest.opening=6.21 wave.slowest.first_line=17.16 wave.slowest.download=0.98
+  replicas 0-32 s catch=0.47 conn=0.43 log=0.13 ctl=0.00 send=0.53 stolen=0.26 iow=0.02 idle=0.14 reads=1883 rmb=48 dbusy=0.20 txmb=35 tx=4876 busy=1.57
+  leader catch=0.00 conn=0.06 log=0.56 ctl=0.02 send=0.55 stolen=0.05 iow=0.03 idle=0.73 reads=110 rmb=6.60 dbusy=0.05 txmb=11.19 tx=1454 busy=1.19
+  rss 552 757 streams [413, 10382, 10904, 13464, 13985, 14342, 15507, 15696, 16107, 16201, 16202, 16228, 17217, 17402, 18628, 18669, 18701, 18745, 18810, 18811]
+```
