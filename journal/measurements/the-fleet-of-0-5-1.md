@@ -238,3 +238,43 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.00 conn=0.06 log=0.56 ctl=0.02 send=0.55 stolen=0.05 iow=0.03 idle=0.73 reads=110 rmb=6.60 dbusy=0.05 txmb=11.19 tx=1454 busy=1.19
   rss 552 757 streams [413, 10382, 10904, 13464, 13985, 14342, 15507, 15696, 16107, 16201, 16202, 16228, 17217, 17402, 18628, 18669, 18701, 18745, 18810, 18811]
 ```
+
+```text
+===== p5o old 2c2c0f79 20 probe 30 1799621055 0 shards 24 
+  wave.p50=4.26 wave.p99=10.55 wave.max=18.61 wave.unfinished=0 wave.finished_per_s=8327.181 wave.finished_p50=19.27 wave.finished_p90=33.16 wave.finished_max=38.54 wave.servers_finished_p50=36.18 wave.servers_finished_p90=37.49 wave.servers_finished_max=38.54
+  wave.commit_to_tablet_p50=0.36 wave.commit_to_tablet_p99=1.63 wave.refusals=46 wave.renewals=15271 wave.failures=0 wave.resets=102041 wave.wire_mb=20545.714 wave.simulator_delay_p99=0.01 wave.simulator_cores=1.198 steady.commit_to_tablet_p99=0.15 steady.failures=0 writes.written_per_s=24971.989 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982849 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.01 wave.typical.opening=2.17 wave.typical.first_line=2.04 wave.typical.download=0.00 wave.slowest.earlier_attempts=4.02 wave.slowest.opening=3.19 wave.slowest.first_line=5.14 wave.slowest.download=0.00
+  replicas 0-33 s catch=0.45 conn=0.43 log=0.13 ctl=0.00 send=0.55 stolen=0.29 iow=0.02 idle=0.12 reads=1754 rmb=46 dbusy=0.20 txmb=34 tx=4731 busy=1.58
+  leader catch=0.00 conn=0.01 log=0.51 ctl=0.02 send=0.54 stolen=0.01 iow=0.02 idle=0.89 reads=32 rmb=7.58 dbusy=0.04 txmb=10.86 tx=1210 busy=1.08
+  rss 437 700 streams [361, 7603, 9991, 10188, 13087, 15520, 15947, 16446, 16446, 16992, 17673, 17744, 17911, 18396, 18634, 18648, 18649, 18661, 18711, 18753]
+```
+
+```text
+===== p5n new fd008bd3 20 probe 30 1799621145 0 shards 24 
+  wave.p50=3.18 wave.p99=8.52 wave.max=13.63 wave.unfinished=0 wave.finished_per_s=8367.348 wave.finished_p50=18.22 wave.finished_p90=32.77 wave.finished_max=39.32 wave.servers_finished_p50=36.70 wave.servers_finished_p90=38.80 wave.servers_finished_max=39.32
+  wave.commit_to_tablet_p50=0.53 wave.commit_to_tablet_p99=2.61 wave.refusals=715 wave.renewals=16067 wave.failures=471 wave.resets=102229 wave.wire_mb=20624.824 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.205 wave.spared_p99=8.52 steady.commit_to_tablet_p99=0.13 steady.failures=0 writes.written_per_s=24957.841 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982675 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.02 wave.typical.opening=2.25 wave.typical.first_line=0.87 wave.typical.download=0.00 wave.slowest.earlier_attempts=0.56 wave.slowest.opening=3.10 wave.slowest.first_line=5.08 wave.slowest.download=0.00
+  replicas 0-33 s catch=0.48 conn=0.43 log=0.13 ctl=0.00 send=0.53 stolen=0.32 iow=0.02 idle=0.08 reads=1775 rmb=45 dbusy=0.21 txmb=34 tx=4633 busy=1.57
+  leader catch=0.00 conn=0.01 log=0.54 ctl=0.04 send=0.53 stolen=0.02 iow=0.03 idle=0.82 reads=76 rmb=11.81 dbusy=0.05 txmb=10.83 tx=1240 busy=1.13
+  rss 475 708 streams [359, 8711, 12033, 12483, 12854, 15610, 15632, 15699, 16081, 16294, 16620, 16930, 17483, 17572, 18575, 18627, 18643, 18645, 18672, 18808]
+```
+
+```text
+===== p6o old 2c2c0f79 20 probe 30 1799621261 0 shards 24 
+  wave.p50=3.96 wave.p99=10.55 wave.max=16.58 wave.unfinished=0 wave.finished_per_s=8107.991 wave.finished_p50=18.87 wave.finished_p90=34.08 wave.finished_max=41.16 wave.servers_finished_p50=36.44 wave.servers_finished_p90=38.27 wave.servers_finished_max=41.16
+  wave.commit_to_tablet_p50=0.34 wave.commit_to_tablet_p99=1.71 wave.refusals=206 wave.renewals=18530 wave.failures=80 wave.resets=101939 wave.wire_mb=20896.126 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.135 wave.spared_p99=10.55 steady.commit_to_tablet_p99=0.16 steady.failures=0 writes.written_per_s=24971.664 writes.write_delay_p99=0.01 checked.rows_against_postgres=2981947 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.01 wave.typical.opening=2.21 wave.typical.first_line=1.74 wave.typical.download=0.00 wave.slowest.earlier_attempts=0.49 wave.slowest.opening=3.04 wave.slowest.first_line=7.76 wave.slowest.download=0.00
+  replicas 0-34 s catch=0.45 conn=0.43 log=0.14 ctl=0.00 send=0.55 stolen=0.28 iow=0.02 idle=0.12 reads=1658 rmb=45 dbusy=0.20 txmb=32 tx=4696 busy=1.58
+  leader catch=0.00 conn=0.05 log=0.54 ctl=0.03 send=0.55 stolen=0.02 iow=0.02 idle=0.79 reads=49 rmb=11.67 dbusy=0.05 txmb=11.15 tx=1421 busy=1.17
+  rss 477 709 streams [432, 9780, 12031, 13244, 13826, 14593, 14657, 15310, 15487, 16318, 16480, 16727, 17527, 18059, 18630, 18645, 18664, 18668, 18669, 18697]
+```
+
+```text
+===== p6n new fd008bd3 20 probe 30 1799621348 0 shards 24 
+  wave.p50=3.49 wave.p99=9.57 wave.max=17.30 wave.unfinished=0 wave.finished_per_s=8367.348 wave.finished_p50=18.48 wave.finished_p90=32.90 wave.finished_max=40.63 wave.servers_finished_p50=36.44 wave.servers_finished_p90=40.37 wave.servers_finished_max=40.63
+  wave.commit_to_tablet_p50=0.65 wave.commit_to_tablet_p99=2.54 wave.refusals=260 wave.renewals=11406 wave.failures=0 wave.resets=102124 wave.wire_mb=20718.96 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.149 steady.commit_to_tablet_p99=0.18 steady.failures=0 writes.written_per_s=24969.448 writes.write_delay_p99=0.01 checked.rows_against_postgres=2982297 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.02 wave.typical.opening=2.29 wave.typical.first_line=1.16 wave.typical.download=0.00 wave.slowest.earlier_attempts=0.45 wave.slowest.opening=2.83 wave.slowest.first_line=6.77 wave.slowest.download=0.00
+  replicas 0-33 s catch=0.48 conn=0.43 log=0.12 ctl=0.00 send=0.53 stolen=0.32 iow=0.02 idle=0.07 reads=1728 rmb=45 dbusy=0.21 txmb=34 tx=4583 busy=1.57
+  leader catch=0.00 conn=0.01 log=0.74 ctl=0.06 send=0.48 stolen=0.01 iow=0.05 idle=0.65 reads=94 rmb=14.48 dbusy=0.09 txmb=10.84 tx=1206 busy=1.29
+  rss 536 713 streams [359, 10760, 11840, 13574, 13918, 13995, 15117, 15396, 15492, 15503, 16309, 17081, 17308, 17928, 18481, 18626, 18635, 18693, 18699, 18700]
+```
