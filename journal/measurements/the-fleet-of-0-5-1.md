@@ -278,3 +278,23 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
   leader catch=0.00 conn=0.01 log=0.74 ctl=0.06 send=0.48 stolen=0.01 iow=0.05 idle=0.65 reads=94 rmb=14.48 dbusy=0.09 txmb=10.84 tx=1206 busy=1.29
   rss 536 713 streams [359, 10760, 11840, 13574, 13918, 13995, 15117, 15396, 15492, 15503, 16309, 17081, 17308, 17928, 18481, 18626, 18635, 18693, 18699, 18700]
 ```
+
+```text
+===== p7o old 2c2c0f79 20 probe 30 1799621436 0 shards 24 
+  wave.p50=4.69 wave.p99=10.88 wave.max=21.50 wave.unfinished=0 wave.finished_per_s=8066.32 wave.finished_p50=20.05 wave.finished_p90=34.08 wave.finished_max=41.68 wave.servers_finished_p50=36.70 wave.servers_finished_p90=41.16 wave.servers_finished_max=41.68
+  wave.commit_to_tablet_p50=0.34 wave.commit_to_tablet_p99=1.58 wave.refusals=0 wave.renewals=11258 wave.failures=0 wave.resets=101844 wave.wire_mb=20984.179 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.138 steady.commit_to_tablet_p99=0.12 steady.failures=0 writes.written_per_s=24979.594 writes.write_delay_p99=0.01 checked.rows_against_postgres=2979924 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.01 wave.typical.opening=2.26 wave.typical.first_line=2.40 wave.typical.download=0.00 wave.slowest.earlier_attempts=0.69 wave.slowest.opening=2.98 wave.slowest.first_line=8.13 wave.slowest.download=0.00
+  replicas 0-34 s catch=0.45 conn=0.43 log=0.13 ctl=0.00 send=0.55 stolen=0.28 iow=0.02 idle=0.14 reads=1672 rmb=44 dbusy=0.20 txmb=32 tx=4679 busy=1.56
+  leader catch=0.00 conn=0.01 log=0.57 ctl=0.05 send=0.56 stolen=0.01 iow=0.03 idle=0.76 reads=46 rmb=14.11 dbusy=0.06 txmb=10.84 tx=1297 busy=1.19
+  rss 484 711 streams [359, 9706, 10401, 13817, 14395, 14466, 15181, 15312, 16108, 16332, 16363, 17261, 17611, 17783, 18120, 18255, 18694, 18705, 18738, 18861]
+```
+
+```text
+===== p7n new fd008bd3 20 probe 30 1799621523 0 shards 24 
+  wave.p50=2.69 wave.p99=8.09 wave.max=17.43 wave.unfinished=0 wave.finished_per_s=8483.651 wave.finished_p50=17.96 wave.finished_p90=32.37 wave.finished_max=41.68 wave.servers_finished_p50=35.91 wave.servers_finished_p90=37.22 wave.servers_finished_max=41.68
+  wave.commit_to_tablet_p50=0.33 wave.commit_to_tablet_p99=2.52 wave.refusals=522 wave.renewals=18677 wave.failures=395 wave.resets=102040 wave.wire_mb=21020.995 wave.simulator_delay_p99=0.00 wave.simulator_cores=1.157 wave.spared_p99=8.09 steady.commit_to_tablet_p99=0.16 steady.failures=0 writes.written_per_s=24968.574 writes.write_delay_p99=0.01 checked.rows_against_postgres=2980635 checked.wrong_answers=0
+  wave.typical.earlier_attempts=0.02 wave.typical.opening=2.20 wave.typical.first_line=0.50 wave.typical.download=0.00 wave.slowest.earlier_attempts=1.04 wave.slowest.opening=3.86 wave.slowest.first_line=4.55 wave.slowest.download=0.00
+  replicas 0-32 s catch=0.47 conn=0.44 log=0.12 ctl=0.00 send=0.55 stolen=0.31 iow=0.02 idle=0.08 reads=1743 rmb=46 dbusy=0.20 txmb=34 tx=4645 busy=1.58
+  leader catch=0.00 conn=0.01 log=0.51 ctl=0.05 send=0.56 stolen=0.00 iow=0.02 idle=0.83 reads=9.97 rmb=2.18 dbusy=0.04 txmb=10.86 tx=1256 busy=1.13
+  rss 541 691 streams [359, 11710, 12071, 12390, 12498, 13059, 15511, 15771, 16150, 16278, 16500, 17074, 17843, 17877, 17946, 18604, 18641, 18653, 18694, 18712]
+```
