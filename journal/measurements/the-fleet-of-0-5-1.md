@@ -28,14 +28,14 @@ An earlier fleet of the same shape tried the changes, once each. Its raw results
 
 ## How the comparison was run
 
-The builds were 2c2c0f79, which is 0.5.0, and fd008bd3, which is F except that it still moves waiting tablets. The load and the caps were [as before](where-the-time-goes.md#the-machines), on other machines.
+The builds were 2c2c0f79, which is 0.5.0, and fd008bd3, which is close to F, but still moves waiting tablets. The load and the caps were [as before](where-the-time-goes.md#the-machines), on other machines.
 The tablets ran on 24 four-core machines, and no stock SDK took part. Postgres 15 had eight cores.
 
 0.5.0 prepared the night and took one wave, to enrol the tablets. Each build then got its own copy of the nodes' data and of Postgres. Before each run, every node was killed and started on the other build, and took 8 s of writes.
 So the nodes' own caches were cold too. Each run leaves the tablets about 2% of a night further behind, in both copies alike.
 
-Each run compared 2.98 million rows with Postgres, and **none differed.** Three runs of 0.5.0 compared 2.86 million, because one simulator gave up. The simulators were at most 0.05 s late at p99, and the worst one 0.4 s.
-It all took CORE_HOURS core-hours.
+Each run compared about 2.98 million rows with Postgres, and **none differed.** Three runs of 0.5.0 compared 2.86 million, because one simulator gave up. The simulators were at most 0.05 s late at p99, and the worst one 0.4 s.
+It all took 324 core-hours.
 
 **These machines were slower than [the last fleet's](the-fleet-of-0-5-0.md#twenty-nodes).** 0.5.0 finished 8,100 tablets a second here, and 9,300 there. One node lost a whole core to its host throughout.
 So compare the two builds with each other, and not with that page.
@@ -123,7 +123,7 @@ Ten to twelve of them ended at their limit of 18,500 streams. In the first run t
 | Its disk was busy for | 20%, at 1,690 reads a second | 21%, at 1,750 | |
 | Its memory peaked at, MB | 440 to 710 | 480 to 710 | |
 
-**The p99 is a fifth lower, and connected tablets pay 0.9 s for it.** That is more than the two seconds that [overload](../../docs/overload.md) promises them. The fleet finishes 3% more tablets a second, and is at 2.9 times the limit.
+**The p99 is a fifth lower, and connected tablets pay 0.9 s for it.** Their 2.5 s is more than the two that [overload](../../docs/overload.md) promises. [The extra thread for downloads](#switches) proved to be the larger cause. The fleet finishes 3% more tablets a second, and is at 2.9 times the limit.
 In each run, two nodes had 45 to 92% of the slowest 1%. The node that had lost a core was the first of them in four runs of six. The leader took almost no tablets.
 
 | One pair each | p50; p99, s | Finished a second | The last, s | Commit p99, s |
@@ -137,7 +137,7 @@ At random, one slow replica had 85 to 88% of the slowest 1%.
 
 ### The four pairs before those
 
-After the cluster had been killed and started, up to five replicas fetched a whole copy of 3.4 GB from a voter. That followed COPY_STARTS starts, on both builds, and we did not find why.
+After the cluster had been killed and started, up to five replicas fetched a whole copy of 3.4 GB from a voter. That followed 18 starts of 24, on both builds, and we did not find why.
 In the first four pairs of probing runs, such a copy often overlapped the wave. All later runs waited for the copies, and in the runs with a lost zone they had ended before the wave.
 
 | Within 30 s, probing | 0.5.0: p99, s | Finished a second | Copies in the wave | fd008bd3: p99, s | Finished a second | Copies in the wave |
@@ -150,15 +150,34 @@ In the first four pairs of probing runs, such a copy often overlapped the wave. 
 **No copy excuses fd008bd3's 20.3 s.** Two thirds of its slowest 1% were on one follower, whose machine was slow throughout these pairs. The log, the store and its other duties took half a core, and catching up got 0.12.
 It referred 10,700 tablets and served 4,100. In 0.5.0's run after it, the same voter referred 3,000 and served 5,900.
 
-KNOBS
+### Switches
+
+To find what had made commits late, and whether the slow nodes could be spared, fd008bd3 got switches that a running node reads. These runs followed the pairs, within 30 s and probing, on the same nodes.
+The nodes were restarted only before the first run of the first row and of the fourth, so these p99s are not comparable with the pairs'. Rows one to three took turns, then four and five, and then six and seven.
+
+| The switches | p99, s | p50, s | Finished a second | Commit p99, s | Referrals, thousands | Refusals | The worst node's part of the slowest 1%, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 6.8; 6.8 | 2.0; 2.1 | 8,640; 8,870 | 2.38; 2.47 | 13; 17 | 28; 210 | 60; 58 |
+| *Open:* the probe compares a node with the open nodes only | 5.5; 7.0 | 1.7; 2.5 | 9,000; 8,730 | 2.29; 2.24 | 17; 13 | 139; 0 | 56; 42 |
+| 0.5.0's count of download threads, and its probe of a nearly full node | 7.6; 7.0 | 2.0; 2.8 | 8,680; 8,730 | 1.87; 1.84 | 21; 19 | 351; 192 | 54; 68 |
+| 0.5.0's hold of live updates | 7.9; 8.7; 7.3 | 2.8; 3.0; 2.7 | 8,420; 8,420; 8,720 | 2.26; 2.21; 2.06 | 16; 16; 14 | 826; 1,565; 233 | 30; 63; 68 |
+| The same, and open | 7.0; 6.0 | 2.6; 1.9 | 8,610; 8,820 | 1.94; 2.15 | 17; 17 | 561; 85 | 55; 47 |
+| 0.5.0's count of download threads | 6.1; 6.0; 6.8 | 2.0; 2.0; 2.1 | 8,860; 8,750; 8,690 | 1.91; 1.81; 1.88 | 16; 17; 17 | 438; 1,472; 0 | 59; 45; 65 |
+| The same, and open | 6.7; 7.8; 9.9 | 1.8; 2.2; 3.5 | 8,710; 8,590; 8,330 | 2.00; 2.04; 1.88 | 20; 19; 15 | 233; 155; 0 | 39; 69; 82 |
+
+- **The extra thread made commits late, and finished no more tablets.** We had blamed the longer hold. All eight runs without the thread had 1.8 to 2.0 s, and the nine with it 1.9 to 2.5.
+- **The longer hold does gain,** about a second of the wave's p99.
+- **Open showed no gain.** It had the lower p99 in three of seven pairs, and the higher in all three with 0.5.0's count of threads. The node that had lost a core was the worst in 13 runs of the 17, with or without it.
+
+No lost zone was played with any of these switches.
 
 ## What stands in the way
 
-| Target | Best build here | What stands in the way | The measurement |
+| Target | Measured here | What stands in the way | The measurement |
 | --- | --- | --- | --- |
 | A lost zone's tablets are back in 9 s | 23 to 31 s | Noticing and the retry wait take 7 s, so 70,000 reconnects would have to take 2. The survivors have no CPU for that, and a reconnect cannot be told from a cold tablet before its handshake. | They had 0.06 cores idle. The mean reconnect waited 2.4 s for its handshake and 4.2 s for a session, and only 7 to 8% were back within 9 s. |
 | The others wait 2 s meanwhile | 23 to 25 s | The survivors owe more than they can do, and the reconnects go first. 17 nodes have places for only 5% more than the fleet, so the slowest must take their share. | Ten to twelve nodes were full, and the last finished 16 to 23 s after the median one. |
-| 2 s within 30 s, probing | 8 to 10 s | 10,000 tablets arrive a second, and 8,400 finish. Half of each machine goes to sending and to the host. | 0.08 cores were idle, and half of the nodes finished 6 s after the last arrival. |
+| 2 s within 30 s, probing | 8 to 10 s, and 6 to 7 at best with switches | 10,000 tablets arrive a second, and 8,400 finish. Half of each machine goes to sending and to the host. | 0.08 cores were idle, and half of the nodes finished 6 s after the last arrival. |
 | The same at random | 15.5 s | The same, and referrals move too little off the slowest node. | One replica had 88% of the slowest 1%. |
-| Commit to tablet in 0.5 s | 1.6 s, on 0.5.0 | A full node holds live updates back in order to finish arrivals. | It is 0.12 to 0.18 s once all have connected. A hold of 250 ms still gave 0.66 s, and the wave's p99 rose. |
+| Commit to tablet in 0.5 s | 2.5 s, and 1.9 without the extra thread | A full node holds live updates back in order to finish arrivals. | It is 0.12 to 0.18 s once all have connected. A hold of 250 ms still gave 0.66 s, and the wave's p99 rose. |
 | 12,000 finished a second | 9,000 | A tablet would have to cost a quarter less. Catching it up is a quarter of the machine, and no change made that cheaper. | Within 20 s, 0.07 cores were idle. Even with no live updates, a node finished only 480 a second. |
