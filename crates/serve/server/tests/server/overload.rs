@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bucketsync_client::{Event, Mode, Tablet, Transport};
-use bucketsync_server::{AuthOptions, Load, Unavailable};
+use bucketsync_server::{AuthOptions, Load, Options, Unavailable};
 use serde_json::json;
 
 use crate::keys::{Signer, claims, now};
@@ -18,7 +18,10 @@ async fn held_node() -> Node {
 }
 
 async fn node_with_a_full_link() -> Node {
-    let mut options = options();
+    with_a_full_link(options()).await
+}
+
+async fn with_a_full_link(mut options: Options) -> Node {
     options.timeouts.keepalive = Duration::from_millis(300);
     let node = Node::start(options).await;
     node.write("ann", 0..10, 50);
@@ -169,7 +172,10 @@ async fn a_download_that_waits_behind_its_own_users_others_gets_keepalives() {
 
 #[tokio::test]
 async fn a_tablet_that_has_just_lost_its_stream_goes_ahead_of_those_that_have_been_away() {
-    let (node, transport) = (node_with_a_full_link().await, Transport::default());
+    // A second thread would serve the whole queue while the first waited for a core.
+    let mut options = options();
+    options.limits.catch_up_threads = 1;
+    let (node, transport) = (with_a_full_link(options).await, Transport::default());
     node.write("cat", 0..1, 50);
     let mut lost = node.connect("cat", transport).await;
     node.assert_catches_up(&mut lost, "cat").await;
