@@ -902,6 +902,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Voters elected leaders for ever beside the record of another owner](bugs/cluster/bug-voters-elected-for-ever-beside-another-owner.md) | Fixed | 0.5.1 |
 | [Two voters split the vote twice](bugs/cluster/bug-two-voters-split-the-vote-twice.md) | Fixed | 0.5.1 |
 | [A read barrier waited for the entries of a lost log](bugs/cluster/bug-a-barrier-waited-for-a-lost-log.md) | Fixed | |
+| [Replicas fetch a whole copy after a cold start](bugs/cluster/bug-replicas-fetch-a-copy-after-a-cold-start.md) | Open | |
 
 ### Restores and cold starts: bugs
 
@@ -1228,6 +1229,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [What the testers of the second pass found, and the tests that changed](bugs/tests/the-second-pass-of-0-5-1.md) | Fixed | 0.5.1 |
 | [A removed voter raced its kill](bugs/tests/bug-a-removed-voter-raced-its-kill.md) | Fixed | 0.5.1 |
 | [Changed tests and judges of 0.5.1, read by a second model](bugs/tests/changed-tests-read-by-a-second-model.md) | Fixed | |
+| [The test of the order of openings raced a second thread](bugs/tests/bug-the-order-of-openings-raced-a-second-thread.md) | Fixed | |
 
 ### Reviews of a release: bugs
 

@@ -13,7 +13,6 @@ When a zone is lost at the peak, its tablets were back in 26 to 35 s behind a so
 | A reconnect is dated by its newest op | A node cannot know when a tablet first tried. But an op that was published 8 s ago shows that the tablet had a stream then, on whichever node. The node keeps 30 s of its own checkpoints' times, and no client changes. |
 | A reconnect is referred only to peers with room, or by a node that is closed | A referral costs a third of a cold tablet, which is most of a reconnect. |
 | `/probes/room` fails once the waiting handshakes would fill the node, however long its peers' queues are | A node at its limit on sockets closed connections unanswered while it still passed. That cost up to 1,100 tablets a retry wait. |
-| For that probe, a node compares itself only with the nodes that are still open | It failed only while 45% of all tablets reached quicker peers. Once the quick nodes were full, the slowest passed again, and got its full share of the wave's end. It then had half of the slowest 1%. In four pairs on the fleet, the p99 was 5.5, 7.0, 7.0 and 6.0 s with this, and 6.8, 6.8, 7.9 and 8.7 without. |
 
 ## Freshness against arrivals
 
@@ -60,7 +59,9 @@ In the first run on the fleet, one slow node all but stopped its downloads for 2
 
 - **Another thread for downloads** once their reads left a tenth of a core unused (52b54a45). It was never timed alone before the fleet's main series, where commits took 2.5 s at p99 against 1.6 on 0.5.0. **We blamed the longer hold, and were wrong:**
   with 0.5.0's hold they still took 2.2 s, and with the long hold and no such thread 1.9. It was removed.
-- **Counting waiting handshakes in a node's wait.** The model then made 0.21 referrals a tablet.
+- **Comparing a node only with those that are still open** (bfa34068). A node fails its probe only while 45% of all tablets reach quicker peers, so the slowest passes again once the quick ones are full.
+  We took that for the cause of its tail, and merged the change after it won three pairs of four on the fleet. It then lost [the next three](../../measurements/the-fleet-of-0-5-1.md#switches), and was removed.
+- **Giving waiting handshakes more weight in a node's wait.** The model then made 0.21 referrals a tablet.
 - **A head start of up to 30 s.** It let reconnects in a loop [starve other tablets](../../bugs/load/bug-reconnects-starved-returning-tablets.md). It is now 10 s.
 
 ## Not tried
