@@ -61,7 +61,7 @@ In the first run on the fleet, one slow node all but stopped its downloads for 2
   with 0.5.0's hold they still took 2.2 s, and with the long hold and no such thread 1.9. It was removed.
 - **Comparing a node only with those that are still open** (bfa34068). A node fails its probe only while 45% of all tablets reach quicker peers, so the slowest passes again once the quick ones are full.
   We took that for the cause of its tail, and merged the change after it won three pairs of four on the fleet. It then lost [the next three](../../measurements/the-fleet-of-0-5-1.md#switches), and was removed.
-- **Giving waiting handshakes more weight in a node's wait.** The model then made 0.21 referrals a tablet.
+- **Another way of counting waiting handshakes in a node's wait.** The model then made 0.21 referrals a tablet.
 - **A head start of up to 30 s.** It let reconnects in a loop [starve other tablets](../../bugs/load/bug-reconnects-starved-returning-tablets.md). It is now 10 s.
 
 ## Not tried
