@@ -20,3 +20,5 @@ Now a verification goes on if it is done with that table, and the table has ende
 **Open.** On Postgres, a table that is truncated more often than its read can begin and end may still fail each attempt. So may one that other rows are joined to at ingest, for `verify`.
 
 **Tests.** `a_table_that_has_ended_a_move_or_a_verification_is_read_first…`, and `a_verification_yields_only_once…`.
+
+**The simulation's digests.** Eight of the 24 changed, and were recorded again. With this fix alone taken out, all 24 are as before.
