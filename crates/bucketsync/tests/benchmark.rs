@@ -199,7 +199,7 @@ async fn every_job_of_the_grown_load_is_timed_and_its_tablets_are_judged() {
 
 #[cfg(target_os = "linux")]
 const FROZEN_ZONE: &str =
-    "zone --tablets 90 --replicas 0 --seconds 4 --at 1 --hold 2 --speeds 2 --silence 30 --retry 1";
+    "zone --tablets 90 --replicas 0 --cores 2 --seconds 4 --at 1 --hold 2 --speeds 2 --silence 30 --retry 1";
 
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

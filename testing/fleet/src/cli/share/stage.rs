@@ -116,6 +116,18 @@ impl Stage {
         wait_for("a leader", find).await
     }
 
+    /// A leader that was behind after its start asks for no tablets for half a minute.
+    pub async fn wait_for_room(&self, patience: Duration) -> Result<()> {
+        let all = async {
+            for node in self.nodes() {
+                while self.get(node, "/probes/room").await.is_err() {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        };
+        tokio::time::timeout(patience, all).await.context("a node has no room")
+    }
+
     pub async fn fold(&self) -> Result<()> {
         self.launched.compact(&["--fold-all"]).await
     }

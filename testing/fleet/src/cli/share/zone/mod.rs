@@ -223,6 +223,7 @@ impl Scene<'_> {
         let upstreams = Vec::from_iter(stage.nodes().iter().map(Node::upstream));
         let balancers = self.crowd.start_balancers(&round.config()?, &upstreams).await?;
         let writer = self.share.write(bench).await?;
+        stage.wait_for_room(self.zone.patience).await?;
         stage.nodes().iter().try_for_each(Node::drop_page_cache)?;
 
         let lost_zone =
