@@ -161,7 +161,7 @@ impl Comparison<'_> {
             let is_right = |data: &str| parse(data).is_some_and(|parsed| Some(&parsed) == item);
             stored.len() == buckets
                 && shown.is_some() == (buckets > 0)
-                && stored.iter().copied().chain(shown).all(is_right)
+                && stored.iter().copied().chain(shown.filter(|it| !stored.contains(it))).all(is_right)
         };
         if is_state_at(self.tick) {
             return None;
