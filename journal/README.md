@@ -1231,6 +1231,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Changed tests and judges of 0.5.1, read by a second model](bugs/tests/changed-tests-read-by-a-second-model.md) | Fixed | |
 | [The test of the order of openings raced a second thread](bugs/tests/bug-the-order-of-openings-raced-a-second-thread.md) | Fixed | |
 | [The frozen zone had no tablets](bugs/tests/bug-the-frozen-zone-had-no-tablets.md) | Fixed | |
+| [The judge nearly ran out of time](bugs/tests/bug-the-judge-nearly-ran-out-of-time.md) | Fixed | |
 
 ### Reviews of a release: bugs
 

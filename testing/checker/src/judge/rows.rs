@@ -1,6 +1,7 @@
 //! Compares what a device holds at a completed checkpoint with what the source held at that tick.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::thread;
 
 use serde_json::{Value, json};
 
@@ -12,6 +13,10 @@ use crate::shards::{self, IDS_PER_TENANT, Tenant};
 use crate::source::{
     CLOCK_TABLE, FIXED_BUCKETS, ITEM_TABLE, Item, ItemId, TALLIES, TALLY_TABLE, TEAMS, Team, Tick, User,
 };
+
+/// Comparing whole tablets is most of a long run's judging, so several threads share each.
+const THREADS: usize = 6;
+const LEAST_FOR_A_THREAD: usize = 2000;
 
 #[derive(Clone, Copy)]
 pub struct Comparison<'a> {
@@ -83,7 +88,16 @@ impl Comparison<'_> {
                 .map(|id| id - first_id)
                 .filter(|id| self.tenant.is_none() || (0..IDS_PER_TENANT).contains(id)),
         );
-        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, self.teams)));
+        let ids = Vec::from_iter(ids);
+        let compare =
+            |ids: &[ItemId]| Vec::from_iter(ids.iter().filter_map(|id| self.compare(*id, self.teams)));
+        let mut chunks = ids.chunks(ids.len().div_ceil(THREADS).max(LEAST_FOR_A_THREAD));
+        thread::scope(|threads| {
+            let first = chunks.next().unwrap_or_default();
+            let others = Vec::from_iter(chunks.map(|chunk| threads.spawn(move || compare(chunk))));
+            breaches.extend(compare(first));
+            breaches.extend(others.into_iter().flat_map(|it| it.join().expect("a comparison panicked")));
+        });
         ids.len() as u64
     }
 
