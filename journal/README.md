@@ -1229,7 +1229,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [What the testers of the second pass found, and the tests that changed](bugs/tests/the-second-pass-of-0-5-1.md) | Fixed | 0.5.1 |
 | [A removed voter raced its kill](bugs/tests/bug-a-removed-voter-raced-its-kill.md) | Fixed | 0.5.1 |
 | [Changed tests and judges of 0.5.1, read by a second model](bugs/tests/changed-tests-read-by-a-second-model.md) | Fixed | |
-| [The test of the order of openings raced a second thread](bugs/tests/bug-the-order-of-openings-raced-a-second-thread.md) | Fixed | |
+| [The test of the order of openings raced the dating of an op](bugs/tests/bug-the-order-of-openings-raced-the-dating-of-an-op.md) | Fixed | |
 | [The frozen zone had no tablets](bugs/tests/bug-the-frozen-zone-had-no-tablets.md) | Fixed | |
 | [The judge nearly ran out of time](bugs/tests/bug-the-judge-nearly-ran-out-of-time.md) | Fixed | |
 

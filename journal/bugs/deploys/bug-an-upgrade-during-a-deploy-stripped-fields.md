@@ -12,4 +12,4 @@ collection's first copy could freeze a partial list in the same way.
 **What is left.** A field that is first written before that copy ends passes for an old one, as every field did in 0.5.0. A hold would not help, because the copy could still not tell the two apart,
 and the readers would have to wait until the deploy is active.
 
-**Tests.** `an_upgrade_during_a_deploy_takes_no_field_away_on_mongodb`, `known_issue_a_field_that_comes_before_the_first_copy_ends_passes_for_an_old_one_on_mongodb`.
+**Tests.** `an_upgrade_during_a_deploy_takes_no_field_away_from_documents_of_release_0_5_0`, `known_issue_a_field_that_comes_before_the_first_copy_ends_passes_for_one_of_release_0_5_0`.

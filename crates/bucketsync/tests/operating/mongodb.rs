@@ -661,7 +661,7 @@ async fn fields_after_an_upgrade_during_a_deploy(while_stopped: Document) -> Str
 
 #[tokio::test]
 #[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
-async fn an_upgrade_during_a_deploy_takes_no_field_away_on_mongodb() {
+async fn an_upgrade_during_a_deploy_takes_no_field_away_from_documents_of_release_0_5_0() {
     let fields = fields_after_an_upgrade_during_a_deploy(doc! {}).await;
     assert_eq!(fields, "_id crew private title");
 }
@@ -669,7 +669,7 @@ async fn an_upgrade_during_a_deploy_takes_no_field_away_on_mongodb() {
 #[tokio::test]
 #[ignore = "needs MongoDB, and the program of release 0.5.0, which RELEASE_0_5_0 names"]
 #[should_panic(expected = "known issue")]
-async fn known_issue_a_field_that_comes_before_the_first_copy_ends_passes_for_an_old_one_on_mongodb() {
+async fn known_issue_a_field_that_comes_before_the_first_copy_ends_passes_for_one_of_release_0_5_0() {
     let fields = fields_after_an_upgrade_during_a_deploy(doc! {"title": "stopped", "pin": 3}).await;
     assert!(!fields.contains("pin"), "known issue: {fields}");
 }

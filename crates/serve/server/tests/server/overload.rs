@@ -180,6 +180,10 @@ async fn a_tablet_that_has_just_lost_its_stream_goes_ahead_of_those_that_have_be
     let mut lost = node.connect("cat", transport).await;
     node.assert_catches_up(&mut lost, "cat").await;
     let mut tablet = lost.tablet;
+    // The node dates the op when it next measures, and each measurement takes one of these.
+    let left = node.cluster.link_delays.lock().len();
+    node.cluster.link_delays.lock().extend([Duration::from_millis(200); 3]);
+    eventually("the op is dated", || node.cluster.link_delays.lock().len() <= left).await;
     let _big = node.connect("big", transport).await;
     eventually("the big row is made", || node.server.stats().bytes_unsent > 1 << 20).await;
 
