@@ -180,10 +180,11 @@ async fn a_tablet_that_has_just_lost_its_stream_goes_ahead_of_those_that_have_be
     let mut lost = node.connect("cat", transport).await;
     node.assert_catches_up(&mut lost, "cat").await;
     let mut tablet = lost.tablet;
-    // The node dates the op when it next measures, and each measurement takes one of these.
-    let left = node.cluster.link_delays.lock().len();
-    node.cluster.link_delays.lock().extend([Duration::from_millis(200); 3]);
-    eventually("the op is dated", || node.cluster.link_delays.lock().len() <= left).await;
+    // The node dates the op after it next measures, and each measurement turns these.
+    for _ in 0..2 {
+        let delays = node.cluster.link_delays.lock().clone();
+        eventually("a measurement", || *node.cluster.link_delays.lock() != delays).await;
+    }
     let _big = node.connect("big", transport).await;
     eventually("the big row is made", || node.server.stats().bytes_unsent > 1 << 20).await;
 
